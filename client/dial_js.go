@@ -12,7 +12,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
 
-// This is dial.go for a browser, where [Config.WebSocket] must be set.
+// This is dial.go for a browser, where [Config.WebSocket] must be set, though a browser
+// reaches the web ports by plain requests.
 
 // dialer returns the only way in which a client reaches the network.
 func dialer(base wire.DialFunc, proxyURL string) (wire.DialFunc, error) {

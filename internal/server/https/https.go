@@ -128,8 +128,10 @@ func (l listener) Accept() (net.Conn, error) {
 
 // What an unauthenticated connection may send, in bytes of TLS records.
 const (
-	maxHello   = 4 << 10 // a browser's ClientHello takes about half of this
-	maxRecords = 8 << 10 // after that, and between any two reads that yield part of a request
+	maxHello = 4 << 10 // a browser's ClientHello takes about half of this
+	// maxRecords holds after that, and between any two reads that yield part of a request. A browser
+	// sends a request's body in records of the largest size.
+	maxRecords = 17 << 10
 )
 
 type conn struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -25,6 +26,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ui/browser"
 	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
+	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
 
 var program = sync.OnceValue(func() *browser.Program { return must.Get(browser.Build(context.Background())) })
@@ -94,7 +96,7 @@ type network struct {
 	chunks   []chunk
 }
 
-// A chunk is bytes that went through a WebSocket.
+// A chunk is bytes that went through a tunnel.
 type chunk struct {
 	at   time.Time
 	size int
@@ -113,6 +115,10 @@ func (n *network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		lost = n.lost || !strings.HasPrefix(r.RequestURI, n.only)
 		n.requests = append(n.requests, r.Method+" "+r.RequestURI+" "+r.Header.Get("If-None-Match"))
 	})
+	if lost && r.URL.Path == tunnel.Path && r.URL.RawQuery != "" { // bytes for an open tunnel vanish
+		io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+	}
 	if host, _, _ := net.SplitHostPort(r.Host); lost || host != "127.0.0.1" { // Chromium also calls home
 		panic(http.ErrAbortHandler)
 	}
@@ -120,33 +126,37 @@ func (n *network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		n.slow.RLock()
 		defer n.slow.RUnlock()
 	}
-	if r.Method != http.MethodConnect {
-		(&httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, ErrorHandler: func(http.ResponseWriter, *http.Request, error) {
-			panic(http.ErrAbortHandler)
-		}}).ServeHTTP(w, r)
-		return
+	proxy := &httputil.ReverseProxy{
+		Rewrite: func(*httputil.ProxyRequest) {}, ErrorLog: log.New(io.Discard, "", 0),
+		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 	}
-	far, err := net.Dial("tcp", r.Host)
-	if err != nil {
-		panic(http.ErrAbortHandler)
+	if r.URL.Path == tunnel.Path {
+		proxy.ModifyResponse = func(response *http.Response) error {
+			response.Body = &carrier{ReadCloser: response.Body, network: n, chunk: chunk{to: r.Host}}
+			return nil
+		}
+		r.Body = &carrier{ReadCloser: r.Body, network: n, chunk: chunk{to: r.Host, up: true}}
 	}
-	near, _, _ := http.NewResponseController(w).Hijack()
-	io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n")
-	go n.carry(near, far, chunk{to: r.Host})
-	n.carry(far, near, chunk{to: r.Host, up: true})
+	proxy.ServeHTTP(w, r)
 }
 
-func (n *network) carry(to, from net.Conn, c chunk) {
-	defer to.Close()
-	for b, lost := make([]byte, 64<<10), false; ; {
-		size, err := from.Read(b)
-		if err != nil {
-			return
-		}
-		c.at, c.size = time.Now(), size
-		n.with(func() { lost, n.chunks = lost || n.lost, append(n.chunks, c) })
-		if !lost {
-			to.Write(b[:size])
+// A carrier notes the bytes of a body. Once the network has been lost, it swallows them.
+type carrier struct {
+	io.ReadCloser
+	network *network
+	chunk   chunk
+	lost    bool
+}
+
+func (c *carrier) Read(p []byte) (int, error) {
+	for n := c.network; ; {
+		size, err := c.ReadCloser.Read(p)
+		c.chunk.at, c.chunk.size = time.Now(), size
+		n.with(func() { c.lost, n.chunks = c.lost || n.lost, append(n.chunks, c.chunk) })
+		if !c.lost {
+			return size, err
+		} else if err != nil {
+			return 0, err
 		}
 	}
 }

@@ -80,12 +80,15 @@ func TestABrowserJoinsInSpiteOfALiar(t *testing.T) {
 	file := federationtest.HostileFiles(r.Federation)["nested lists"]
 	door := must.Get(wire.NewAcceptor(federation.NewServerKey().Identity, func(ed25519.PublicKey) bool { return true }))
 	var fetched atomic.Bool
+	var streams tunnel.Streams
 	web := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		if req.URL.Path != tunnel.Path {
 			fetched.Store(true)
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 			w.Write(file)
-		} else if raw, err := tunnel.Accept(w, req); err == nil {
+		} else if req.URL.RawQuery != "" {
+			streams.Receive(w, req)
+		} else if raw, err := streams.Accept(w); err == nil {
 			defer raw.Close()
 			if conn, _, err := door.Accept(t.Context(), raw); err == nil {
 				conn.Receive(wire.MaxControlMessage)

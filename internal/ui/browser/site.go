@@ -101,7 +101,7 @@ func (s *Site) wasmHeaders() map[string]string {
 func policy(fed *federation.Federation) string {
 	sources := "'self'"
 	for _, server := range fed.Servers {
-		sources += " " + server.URL + "/federation.toml ws" + strings.TrimPrefix(server.URL, "http") + tunnel.Path
+		sources += " " + server.URL + "/federation.toml " + server.URL + tunnel.Path
 	}
 	return "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; worker-src 'self'; " +
 		"style-src 'self'; img-src 'self'; connect-src " + sources + "; base-uri 'none'; form-action 'none'"

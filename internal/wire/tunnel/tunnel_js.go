@@ -4,98 +4,136 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
-	"strings"
-	"sync"
 	"syscall/js"
 	"time"
+
+	"github.com/lanternwall/lanternwall/internal/sys/promise"
 )
 
 const (
-	// maxUnread bounds what a server can make the browser hold, since the browser reads a WebSocket
+	// maxUnread bounds what a server can make the browser hold, since a browser may read a response
 	// whether or not we do. The limit is more than the largest round.
 	maxUnread = 32 << 20
-	// maxUnsent keeps the browser from buffering a whole upload, which on a slow uplink would look
-	// finished seconds before it is.
-	maxUnsent = 64 << 10
-	// Each message costs a call from the browser, and empty ones would never reach the limits
-	// on bytes. So messages must average minAverage bytes, but for a shortfall of maxShortfall.
+	// Each piece costs a call from the browser, and tiny ones would be slow to reach the limits
+	// on bytes. So pieces must average minAverage bytes, but for a shortfall of maxShortfall.
 	minAverage, maxShortfall = 256, 256 << 10
 )
 
-// Dial opens a tunnel to the server at url, with the browser's WebSocket. The
-// context governs the connecting only.
+// Dial opens a tunnel to the server at url. The context governs the connecting only.
 //
-// The library that the servers use can do this too, but brings net/http with it.
-func Dial(ctx context.Context, url string) (_ net.Conn, err error) {
-	defer func() {
-		if thrown := recover(); thrown != nil { // as for ws: from a page that came by https:
-			err = errors.New("the browser will not connect to " + url)
+// It does not use a WebSocket, because a browser takes in a whole message of any size before a page
+// sees any of it. A response comes in pieces, even if it is compressed, and can be cut off.
+func Dial(ctx context.Context, url string) (net.Conn, error) {
+	c := newConn(url + Path)
+	defer context.AfterFunc(ctx, func() { c.Close() })()
+	if response, ok := c.post(js.Undefined(), 200); ok {
+		go c.download(response.Get("body").Call("getReader"))
+		name := make([]byte, nameSize)
+		if _, err := io.ReadFull(c, name); err == nil {
+			c.url += "?" + string(name)
+			go c.upload()
+			return c, nil
 		}
-	}()
-	c := &conn{socket: js.Global().Get("WebSocket").New("ws" + strings.TrimPrefix(url, "http") + Path),
-		arrived: make(chan struct{}, 1), closed: make(chan struct{})}
-	opened := make(chan struct{})
-	c.listener = js.FuncOf(func(_ js.Value, args []js.Value) any {
-		switch event := args[0]; event.Get("type").String() {
-		case "open":
-			close(opened)
-		case "message":
-			c.receive(event.Get("data"))
-		default:
-			c.Close()
-		}
-		return nil
-	})
-	c.socket.Set("binaryType", "arraybuffer")
-	c.listen(c.listener)
-	select {
-	case <-opened:
-		return c, nil
-	case <-c.closed:
-	case <-ctx.Done():
-		c.Close()
 	}
+	c.Close()
 	return nil, errors.New("cannot connect to " + url)
 }
 
 // A conn needs no lock: a browser runs one goroutine at a time, until it blocks.
 type conn struct {
-	socket    js.Value
-	listener  js.Func
+	url  string
+	open context.Context // ends when the tunnel is closed
+	end  context.CancelFunc
+
 	unread    bytes.Buffer
 	shortfall int
 	arrived   chan struct{}
-	closed    chan struct{}
-	closing   sync.Once
+
+	// unsent holds maxBody bytes at most, with those of the request that is under way. If the browser
+	// took a whole upload, that would look finished on a slow uplink seconds before it is.
+	unsent        []byte
+	written, sent chan struct{}
 
 	readTimer     *time.Timer
 	writeDeadline time.Time
 }
 
-func (c *conn) listen(listener any) {
-	for _, event := range []string{"onopen", "onmessage", "onerror", "onclose"} {
-		c.socket.Set(event, listener)
+func newConn(url string) *conn {
+	c := &conn{url: url, arrived: make(chan struct{}, 1), written: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
+	c.open, c.end = context.WithCancel(context.Background())
+	return c
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 
-func (c *conn) receive(data js.Value) {
-	if !data.InstanceOf(js.Global().Get("ArrayBuffer")) || c.unread.Len()+data.Get("byteLength").Int() > maxUnread {
+// post makes a request, and reports whether the response has the wanted status. Closing the tunnel
+// cuts off the request and its response.
+func (c *conn) post(body js.Value, want int) (response js.Value, ok bool) {
+	abort := js.Global().Get("AbortController").New()
+	forget := context.AfterFunc(c.open, func() { abort.Call("abort") })
+	response, err := promise.Await(js.Global().Call("fetch", c.url, map[string]any{
+		"method": "POST", "body": body, "signal": abort.Get("signal"),
+		"credentials": "omit", "redirect": "error", "cache": "no-store", "referrerPolicy": "no-referrer",
+	}))
+	ok = err == nil && response.Get("status").Int() == want
+	if ok && want == 204 { // which has no body, so the request is over
+		forget()
+	}
+	return response, ok
+}
+
+func (c *conn) download(body js.Value) {
+	defer c.Close()
+	for c.open.Err() == nil {
+		read, err := promise.Await(body.Call("read"))
+		if err != nil || read.Get("done").Bool() {
+			return
+		}
+		c.receive(read.Get("value"))
+	}
+}
+
+func (c *conn) receive(piece js.Value) {
+	size := piece.Length()
+	c.shortfall = max(c.shortfall+minAverage-size, 0)
+	if c.unread.Len()+size > maxUnread || c.shortfall > maxShortfall {
 		c.Close()
 		return
 	}
-	b := make([]byte, data.Get("byteLength").Int())
-	c.shortfall = max(c.shortfall+minAverage-len(b), 0)
-	if c.shortfall > maxShortfall {
-		c.Close()
-		return
-	}
-	js.CopyBytesToGo(b, js.Global().Get("Uint8Array").New(data))
+	b := make([]byte, size)
+	js.CopyBytesToGo(b, piece)
 	c.unread.Write(b)
-	select {
-	case c.arrived <- struct{}{}:
-	default:
+	signal(c.arrived)
+}
+
+// upload makes one request at a time, so that the bytes stay in order.
+func (c *conn) upload() {
+	defer c.Close()
+	for {
+		size := len(c.unsent)
+		if size == 0 {
+			select {
+			case <-c.written:
+				continue
+			case <-c.open.Done():
+				return
+			}
+		}
+		body := js.Global().Get("Uint8Array").New(size)
+		js.CopyBytesToJS(body, c.unsent)
+		if _, ok := c.post(body, 204); !ok {
+			return
+		}
+		c.unsent = c.unsent[size:]
+		signal(c.sent)
 	}
 }
 
@@ -103,7 +141,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	for c.unread.Len() == 0 {
 		select {
 		case <-c.arrived:
-		case <-c.closed:
+		case <-c.open.Done():
 			if c.unread.Len() == 0 {
 				return 0, net.ErrClosed
 			}
@@ -112,32 +150,31 @@ func (c *conn) Read(p []byte) (int, error) {
 	return c.unread.Read(p)
 }
 
-func (c *conn) Write(p []byte) (int, error) {
-	const open = 1
-	for c.socket.Get("readyState").Int() == open {
-		if c.socket.Get("bufferedAmount").Int() <= maxUnsent {
-			message := js.Global().Get("Uint8Array").New(len(p))
-			js.CopyBytesToJS(message, p)
-			c.socket.Call("send", message)
-			return len(p), nil
-		}
-		if !c.writeDeadline.IsZero() && time.Now().After(c.writeDeadline) {
-			return 0, os.ErrDeadlineExceeded
-		}
-		time.Sleep(10 * time.Millisecond) // browsers do not say when there is room
+func (c *conn) Write(p []byte) (written int, err error) {
+	var late <-chan time.Time
+	if !c.writeDeadline.IsZero() {
+		late = time.After(time.Until(c.writeDeadline))
 	}
-	return 0, net.ErrClosed
+	for c.open.Err() == nil {
+		n := min(len(p)-written, maxBody-len(c.unsent))
+		c.unsent, written = append(c.unsent, p[written:written+n]...), written+n
+		signal(c.written)
+		if written == len(p) {
+			return written, nil
+		}
+		select {
+		case <-c.sent:
+		case <-c.open.Done():
+		case <-late:
+			return written, os.ErrDeadlineExceeded
+		}
+	}
+	return written, net.ErrClosed
 }
 
 func (c *conn) Close() error {
-	c.closing.Do(func() {
-		c.listen(nil)
-		c.listener.Release()
-		c.socket.Call("close")
-		c.SetReadDeadline(time.Time{})
-		close(c.closed)
-	})
-	return nil
+	c.end()
+	return c.SetReadDeadline(time.Time{})
 }
 
 // SetReadDeadline closes the connection at t, as a failed read's caller must anyway.
@@ -146,7 +183,7 @@ func (c *conn) SetReadDeadline(t time.Time) error {
 		c.readTimer.Stop()
 	}
 	if !t.IsZero() {
-		c.readTimer = time.AfterFunc(time.Until(t), func() { c.Close() })
+		c.readTimer = time.AfterFunc(time.Until(t), c.end)
 	}
 	return nil
 }

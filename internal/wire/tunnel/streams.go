@@ -1,0 +1,90 @@
+//go:build !js
+
+package tunnel
+
+import (
+	"context"
+	"crypto/rand"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// BodyRead is the most that [Streams.Receive] reads of a request's body at once.
+const BodyRead = 4 << 10
+
+// Streams holds the tunnels of browsers. The server's bytes go down one response that never ends, and
+// the browser's come in further requests, which name the tunnel. The zero Streams is ready to use.
+type Streams struct {
+	open sync.Map // the writing end of each tunnel's pipe, by its name
+}
+
+// The last header keeps nginx from holding bytes back.
+const streamHeader = "HTTP/1.1 200 OK\r\nAccess-Control-Allow-Origin: *\r\nCache-Control: no-store\r\n" +
+	"Connection: close\r\nContent-Type: application/octet-stream\r\nX-Content-Type-Options: nosniff\r\n" +
+	"X-Accel-Buffering: no\r\n\r\n"
+
+// Accept turns a request into a tunnel. As with a WebSocket, any site's page may connect.
+func (s *Streams) Accept(w http.ResponseWriter) (net.Conn, error) {
+	raw, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return nil, err
+	}
+	name := rand.Text()[:nameSize]
+	reading, writing := net.Pipe()
+	c := &stream{Conn: raw, incoming: reading}
+	s.open.Store(name, writing)
+	go func() {
+		raw.Read(make([]byte, 1)) // nothing more should come, so this waits for either end to hang up
+		s.open.Delete(name)
+		writing.Close()
+		raw.Close()
+	}()
+	if _, err := io.WriteString(raw, streamHeader+name); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Receive passes a request's body to the tunnel that its query names. It answers once the tunnel's
+// reader has taken all of it, so the server holds nothing for a browser that sends too fast.
+func (s *Streams) Receive(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	if writing, ok := s.open.Load(r.URL.RawQuery); ok && r.ContentLength > 0 && r.ContentLength <= maxBody {
+		pipe := writing.(net.Conn)
+		defer context.AfterFunc(r.Context(), func() { pipe.Close() })() // a stream cannot go on after a gap
+		if _, err := io.CopyBuffer(pipe, r.Body, make([]byte, BodyRead)); err == nil {
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
+		pipe.Close()
+	}
+	w.Header().Set("Connection", "close")
+	w.WriteHeader(http.StatusGone)
+}
+
+// A stream is the server's end of a browser's tunnel.
+type stream struct {
+	net.Conn // carries the response
+	incoming net.Conn
+}
+
+func (c *stream) Read(p []byte) (int, error) { return c.incoming.Read(p) }
+
+func (c *stream) Close() error {
+	c.incoming.Close()
+	return c.Conn.Close()
+}
+
+func (c *stream) SetReadDeadline(t time.Time) error { return c.incoming.SetReadDeadline(t) }
+
+func (c *stream) SetDeadline(t time.Time) error {
+	c.incoming.SetReadDeadline(t) // if the pipe is closed, the next read says so
+	return c.SetWriteDeadline(t)
+}
+
+// NetConn returns the connection that carries the response.
+func (c *stream) NetConn() net.Conn { return c.Conn }
