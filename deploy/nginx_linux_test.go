@@ -75,9 +75,19 @@ func visit(t *testing.T, config string) (kept string) {
 	must.Get(0, nginx.Start())
 	defer nginx.Process.Signal(syscall.SIGTERM)
 
+	var streams tunnel.Streams
 	bulletin := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/crash" {
 			panic(http.ErrAbortHandler)
+		}
+		if r.URL.Path == tunnel.Path && r.Method == http.MethodPost {
+			if r.URL.RawQuery != "" {
+				streams.Receive(w, r)
+			} else if conn, err := streams.Accept(w); err == nil {
+				defer conn.Close()
+				io.Copy(conn, conn)
+			}
+			return
 		}
 		if r.URL.Path == tunnel.Path {
 			if conn, err := tunnel.Accept(w, r); err == nil {
@@ -141,6 +151,16 @@ func visit(t *testing.T, config string) (kept string) {
 		t.Errorf("the tunnel brought back %d bytes of %d: %v", len(got), len(sent), err)
 	}
 	through.Close()
+	// So does a browser's, at once, and with its longest body.
+	browser := &http.Client{Timeout: time.Minute, Transport: &http.Transport{DialContext: reader.DialContext, TLSClientConfig: secure}}
+	defer browser.CloseIdleConnections()
+	down, name := must.Get(browser.Post("https://"+front+tunnel.Path, "", nil)).Body, make([]byte, 26)
+	must.Get(io.ReadFull(down, name))
+	up := must.Get(browser.Post("https://"+front+tunnel.Path+"?"+string(name), "", strings.NewReader(strings.Repeat("x", 64<<10))))
+	if n, err := io.CopyN(io.Discard, down, 64<<10); up.StatusCode != http.StatusNoContent || err != nil {
+		t.Errorf("a browser's tunnel brought back %d bytes, with status %d: %v", n, up.StatusCode, err)
+	}
+	down.Close()
 	bulletin.Close()
 	ask(secure, "GET /search", host, http.StatusBadGateway)
 
