@@ -56,22 +56,9 @@ func TestABrowsersTunnelCarriesAWholeTable(t *testing.T) {
 	}
 }
 
-func TestABrowsersTunnelTakesOnlyItsOwnBoundedBodies(t *testing.T) {
+func TestABrowsersTunnelEndsWithItsResponse(t *testing.T) {
 	web, _ := servePorts(t, 2)
 	down, url := openStream(t, web)
-	go io.Copy(io.Discard, down)
-	for name, status := range map[string]int{
-		"another name": send(url+"A", strings.NewReader("x")),
-		"too long":     send(url, bytes.NewReader(make([]byte, 64<<10+1))),
-		"no length":    send(url, io.MultiReader(strings.NewReader("x"))),
-	} {
-		if status != http.StatusGone && status != 0 { // the server may hang up on the rest of a body
-			t.Errorf("%s: status %d", name, status)
-		}
-	}
-	if status := send(url, strings.NewReader("x")); status != http.StatusNoContent {
-		t.Errorf("afterwards: status %d", status)
-	}
 	down.Close()
 	for end := time.Now().Add(time.Minute); send(url, strings.NewReader("x")) != http.StatusGone; time.Sleep(time.Millisecond) {
 		if time.Now().After(end) {

@@ -149,3 +149,25 @@ func TestShortReadsAreCharged(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABoundedBodyForAnOpenTunnelIsRead(t *testing.T) {
+	var s Streams
+	reading, writing := net.Pipe()
+	defer reading.Close()
+	go io.Copy(io.Discard, reading)
+	s.open.Store("open", writing)
+	for _, c := range []struct {
+		name   string
+		length int64
+		want   int
+	}{
+		{"other", 1, http.StatusGone}, {"open", -1, http.StatusGone}, {"open", maxBody + 1, http.StatusGone},
+		{"open", maxBody, http.StatusNoContent},
+	} {
+		w, r := httptest.NewRecorder(), httptest.NewRequest("POST", Path+"?"+c.name, bytes.NewReader(make([]byte, max(c.length, 1))))
+		r.ContentLength = c.length
+		if s.Receive(w, r); w.Code != c.want {
+			t.Errorf("%+v: status %d", c, w.Code)
+		}
+	}
+}
