@@ -46,7 +46,7 @@ first review broke at the other ports. It now uses the same lobby. `TestAFloodSp
 | What an attacker could do | Why | The fix | Test |
 | --- | --- | --- | --- |
 | Fill a server's memory, with no invitation | An old round was copied for each connection, and stayed until that was read. A round of 50,000 posts is 8 MiB, and 34 connections held 272 MiB. A server takes 15,000 | At most 256 MiB may wait. The server hangs up on the largest copy, so readers go before sources | `TestClientsThatDoNotReadCannotFillTheMemory` |
-| Keep returning clients waiting, with no invitation | A client that has been away must settle its last two rounds. Old rounds are prepared in turn, and 4,096 strangers could queue first | Only clients in good standing get old rounds | `TestOnlyClientsInGoodStandingAreSentOldRounds` |
+| Keep returning clients waiting, with no invitation | A client that has been away must settle its last two rounds. Old rounds are prepared in turn, and 4,096 strangers could queue first | Only clients in good standing get old rounds | `TestStrangersAreSentNoOldRounds` |
 | As a server, hold 128 copies of an old round | Subscribe went round the limit of four large replies | It gives nothing for a round that the ledger has dropped | `TestASubscriberIsNotSentARoundThatTheLedgerHasDropped` |
 
 **Enrolled clients can still queue for old rounds.** Keeping every round's brief and digests on disk would end that.

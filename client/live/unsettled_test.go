@@ -14,7 +14,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
@@ -22,7 +21,7 @@ import (
 // A post is saved, and its client stops before the record. Its newsroom is suspended meanwhile.
 func TestASuspendedMemberLearnsWhatBecameOfItsSavedPost(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "suspended-unsettled")
+	t.Parallel()
 	n := localnettest.Start(t, federation.Federation{Period: 3 * time.Second, Capacity: 10})
 	reader := bulletin.NewReader(n.Federation)
 	must.Get(reader.Wait(t.Context(), 1))
@@ -59,7 +58,9 @@ func TestASuspendedMemberLearnsWhatBecameOfItsSavedPost(t *testing.T) {
 	s.run(client.Config{Autosave: true})
 	eventually(t, "the suspension", func() bool { return s.Status().Problem == client.ErrSuspended })
 	cancelErr := s.Cancel(id)
-	must.Get(reader.Wait(t.Context(), round+28))
+	for next := round + 9; next <= round+28 && len(s.Waiting()) > 0; next++ {
+		must.Get(reader.Wait(t.Context(), next))
+	}
 	if queue := s.Waiting(); len(queue) > 0 {
 		t.Errorf("round %d is %v with %+v. After 20 more rounds the client has not been told, and keeps %+v. Cancel said: %v",
 			round, record.Outcome, record.Posts, queue, cancelErr)

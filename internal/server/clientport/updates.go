@@ -2,23 +2,27 @@ package clientport
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-var errNotEntitled = errors.New("old rounds are only for clients in good standing, and posts only for members")
+var errNotEntitled = errors.New("old rounds and posts are only for keys that the ledger knows")
 
 // An updateSender sends clients the rounds that they follow.
 // See "What a client is sent" in docs/protocol.md.
 type updateSender struct {
 	cache  roundCache
 	unread unreadBudget
+	lapsed lapsedQueue
 }
 
 // sendNext sends a follower its next round, which must be published.
@@ -41,8 +45,11 @@ func (u *updateSender) sendNext(ctx context.Context, s *session, f *update.Follo
 	old := false
 	m, err := f.Next(func(n uint64) (*update.Source, error) {
 		old = !u.cache.isRecent(n)
-		if old && !hasSlot {
+		if old && unknown {
 			return nil, errNotEntitled // or anyone could keep returning clients waiting
+		}
+		if old && !hasSlot {
+			return u.lapsed.get(ctx, &u.cache, s.key, n)
 		}
 		return u.cache.get(ctx, n)
 	})
@@ -58,6 +65,28 @@ func (u *updateSender) sendNext(ctx context.Context, s *session, f *update.Follo
 		defer release()
 	}
 	return s.conn.Send(m)
+}
+
+// lapsedRate is how many old rounds a second are prepared for one member who is not in good standing.
+const lapsedRate = 1
+
+// A lapsedQueue serves old rounds to members who are suspended, excluded, removed or expired. They need
+// those to learn what became of their posts. It depends only on the key, and so says nothing of posts.
+type lapsedQueue struct {
+	limiters sync.Map // for each key that has asked
+
+	// turn lets only one of them wait for the cache, so that together they delay the others as one client would.
+	turn sync.Mutex
+}
+
+func (q *lapsedQueue) get(ctx context.Context, cache *roundCache, key ed25519.PublicKey, n uint64) (*update.Source, error) {
+	limiter, _ := q.limiters.LoadOrStore(string(key), rate.NewLimiter(lapsedRate, 2))
+	if err := limiter.(*rate.Limiter).Wait(ctx); err != nil {
+		return nil, err
+	}
+	q.turn.Lock()
+	defer q.turn.Unlock()
+	return cache.get(ctx, n)
 }
 
 // maxUnread is how many bytes of old rounds may be waiting for clients to read them.

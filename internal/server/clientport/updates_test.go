@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -79,7 +80,7 @@ func TestClientsThatDoNotReadCannotFillTheMemory(t *testing.T) {
 }
 
 // Unauthenticated clients are not counted or suspended, so they could keep every returning client waiting.
-func TestOnlyClientsInGoodStandingAreSentOldRounds(t *testing.T) {
+func TestStrangersAreSentNoOldRounds(t *testing.T) {
 	u := senderWithOldRound(t, 1)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -117,6 +118,24 @@ func TestAClientsDownloadsArePacedAcrossConnections(t *testing.T) {
 		}
 		if n > 15 {
 			t.Errorf("a client was sent %d MB in 10 s", 4*n)
+		}
+	})
+}
+
+func TestAMemberInBadStandingIsSentOldRoundsSlowly(t *testing.T) {
+	u := senderWithOldRound(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		for _, standing := range []federation.Standing{federation.Suspended, federation.Excluded, federation.Removed, federation.Expired} {
+			began := time.Now()
+			for range 12 { // each on a new connection
+				s := &session{conn: discardConn{}, key: []byte{byte(standing)}, lastStatus: &wire.Status{Standing: standing}}
+				if err := u.sendNext(t.Context(), s, &update.Follower{Follow: wire.Follow{Detail: wire.Digests}}); err != nil {
+					t.Fatalf("standing %d: %v", standing, err)
+				}
+			}
+			if took := time.Since(began); took != 10*time.Second {
+				t.Errorf("standing %d: twelve old rounds took %v", standing, took)
+			}
 		}
 	})
 }
