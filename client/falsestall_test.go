@@ -3,14 +3,11 @@ package client_test
 import (
 	"testing"
 	"time"
-
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 )
 
 // The servers are restarted one at a time. Each is down, then says that it is stalled, and then is well.
 func TestServersThatRestartInTurnAreNoStall(t *testing.T) {
 	t.Parallel()
-	knownbug.Mark(t, "false-stall")
 	factored.simulate(t, period, 1, func(w *testFederation) {
 		w.run()
 		w.until(4, 0.05)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -28,7 +27,6 @@ func (f *dyingFolder) WriteFile(name string, data []byte) error {
 // A round fills one page and begins the next. The client is killed between the two writes. After
 // its restart it verifies that round again.
 func TestAReaderKeepsNoPartOfARound(t *testing.T) {
-	knownbug.Mark(t, "partial-round")
 	fed, f := federationtest.New(federationtest.Options{}), &dyingFolder{writesLeft: 1000}
 	cfg := client.Config{Folder: f, Read: true}
 	must.Get(0, client.Create(cfg, fed.Federation, fed.Invite(1)))

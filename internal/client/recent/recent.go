@@ -10,7 +10,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"strings"
+	"strconv"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -31,9 +31,13 @@ type Round struct {
 // A page is its serial number, and then each post's round, time, length and text.
 const serialSize, postHeaderSize = 8, 8 + 8 + 1
 
-// No post begins with either of these bytes. withheldMarker stands for a withheld post. foundMarker
+// No post begins with any of these bytes. withheldMarker stands for a withheld post. foundMarker
 // begins a text that was found later, which takes the place of a withheld post in its round.
-const withheldMarker, foundMarker = "\xff", "\xfe"
+// countMarker comes before a round's posts, with their number in decimal.
+const withheldMarker, foundMarker, countMarker = "\xff", "\xfe", "\xfd"
+
+// maxRoundSize is what a round may take without overwriting its own start, wherever it begins.
+const maxRoundSize = (Pages - 1) * (PageSize - serialSize - postHeaderSize - record.MaxText)
 
 type page struct {
 	serial uint64 // its place in the ring is this modulo Pages
@@ -53,17 +57,23 @@ func (p *page) add(number uint64, closed int64, text string) {
 type Ring struct {
 	pages  [Pages]page
 	serial uint64 // of the page that is filling
-	next   uint64 // the round after the newest with a post
 }
 
-// Add stores a round, unless the ring has that round or a later one. Add returns the pages that
-// have changed.
+// Add stores a round, unless the ring has all of that round or of a later one, or could not hold it.
+// Add returns the pages that have changed.
 func (g *Ring) Add(r *record.Record) (changed []int) {
-	if r.Number < g.next {
+	texts, size := []string{countMarker + strconv.Itoa(len(r.Posts))}, 0
+	for _, post := range r.Posts {
+		texts = append(texts, cmp.Or(post.Text, withheldMarker))
+	}
+	for _, text := range texts {
+		size += postHeaderSize + len(text)
+	}
+	if len(r.Posts) == 0 || size > maxRoundSize || len(g.Since(r.Number)) > 0 {
 		return nil
 	}
-	for _, post := range r.Posts {
-		changed, g.next = g.add(r, cmp.Or(post.Text, withheldMarker), changed), r.Number+1
+	for _, text := range texts {
+		changed = g.add(r, text, changed)
 	}
 	return changed
 }
@@ -100,30 +110,46 @@ func (g *Ring) add(r *record.Record, text string, changed []int) []int {
 	return changed
 }
 
-// Since returns the kept rounds, oldest first, starting at round from.
+// Since returns the kept rounds, oldest first, starting at round from. It leaves out a round that is not
+// whole, because its start has been overwritten or one of its pages was never written.
 func (g *Ring) Since(from uint64) (rounds []Round) {
-	gaps := map[uint64][][2]int{} // by round: where in rounds its withheld posts are
+	type attempt struct {
+		Round
+		count int
+		gaps  []int // where its withheld posts are
+	}
+	var attempts []*attempt
+	latest := map[uint64]*attempt{} // by round
 	for age := range uint64(Pages) {
-		for _, r := range g.pages[(g.serial+1+age)%Pages].rounds {
+		p := &g.pages[(g.serial+1+age)%Pages]
+		if p.serial+Pages <= g.serial {
+			continue // the write that should have replaced this page was lost
+		}
+		for _, r := range p.rounds {
 			if r.Number < from {
 				continue
 			}
+			a := latest[r.Number]
 			for _, text := range r.Texts {
-				if text, late := strings.CutPrefix(text, foundMarker); late {
-					if at := gaps[r.Number]; len(at) > 0 {
-						rounds[at[0][0]].Texts[at[0][1]], gaps[r.Number] = text, at[1:]
-					}
-					continue
+				switch marker, rest := text[:1], text[1:]; {
+				case marker == countMarker:
+					a = &attempt{Round: Round{Number: r.Number, Closed: r.Closed}}
+					a.count, _ = strconv.Atoi(rest) // the file is authenticated
+					attempts, latest[r.Number] = append(attempts, a), a
+				case a == nil:
+				case marker == withheldMarker:
+					a.gaps, a.Texts = append(a.gaps, len(a.Texts)), append(a.Texts, "")
+				case marker != foundMarker:
+					a.Texts = append(a.Texts, text)
+				case len(a.gaps) > 0:
+					a.Texts[a.gaps[0]], a.gaps = rest, a.gaps[1:]
 				}
-				if len(rounds) == 0 || rounds[len(rounds)-1].Number != r.Number {
-					rounds = append(rounds, Round{Number: r.Number, Closed: r.Closed})
-				}
-				last := len(rounds) - 1
-				if text == withheldMarker {
-					text, gaps[r.Number] = "", append(gaps[r.Number], [2]int{last, len(rounds[last].Texts)})
-				}
-				rounds[last].Texts = append(rounds[last].Texts, text)
 			}
+		}
+	}
+	for _, a := range attempts {
+		if len(a.Texts) == a.count {
+			rounds = append(rounds, a.Round)
 		}
 	}
 	return rounds
@@ -153,7 +179,6 @@ func (g *Ring) Load(i int, snapshot []byte) {
 	}
 	for s.ReadUint64(&number) && s.ReadUint64(&closed) && s.ReadUint8LengthPrefixed(&text) && len(text) > 0 {
 		p.add(number, int64(closed), string(text))
-		g.next = max(g.next, number+1)
 	}
 	g.pages[i], g.serial = p, max(g.serial, p.serial)
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
@@ -20,14 +19,18 @@ func round(number uint64, posts int) *record.Record {
 }
 
 // Only the pages that Add names are saved, and the ring is read back from those after every round.
-func TestTheNewestPostsOutliveRestarts(t *testing.T) {
+// It must hold the newest rounds, each of them whole, and drop one only if it would pass 22,000 posts.
+func TestTheNewestRoundsOutliveRestarts(t *testing.T) {
 	var disk [Pages][]byte
-	var all []string
+	var all []Round
 	ring := new(Ring)
-	for number, posts := range []int{1, 0, 3000, 5, 20000, 7000, 1, 60000, 2} {
+	for number, posts := range []int{1, 0, 3000, 5, 20000, 7000, 1, 60000, 2, 22000, 900} {
 		r := round(uint64(number), posts)
-		for _, p := range r.Posts {
-			all = append(all, p.Text)
+		if posts > 0 && posts < 60000 { // which is more than the ring holds
+			all = append(all, Round{Number: r.Number, Closed: r.Closed})
+			for _, p := range r.Posts {
+				all[len(all)-1].Texts = append(all[len(all)-1].Texts, p.Text)
+			}
 		}
 		for _, i := range ring.Add(r) {
 			disk[i] = ring.Snapshot(i)
@@ -35,24 +38,63 @@ func TestTheNewestPostsOutliveRestarts(t *testing.T) {
 				t.Fatalf("a page of %d bytes", len(disk[i]))
 			}
 		}
-		before := ring.Since(0)
-		ring = new(Ring)
-		for i, snapshot := range disk {
-			ring.Load(i, snapshot)
-		}
-		if ring.Add(r) != nil || !reflect.DeepEqual(ring.Since(0), before) {
+		kept := ring.Since(0)
+		ring = load(disk)
+		if ring.Add(r) != nil || !reflect.DeepEqual(ring.Since(0), kept) {
 			t.Fatalf("round %d: the restart changed something, or the round was taken twice", number)
 		}
-		var kept []string
-		for _, r := range before {
-			kept = append(kept, r.Texts...)
+		dropped := len(all) - len(kept)
+		if !reflect.DeepEqual(kept, all[dropped:]) {
+			t.Fatalf("round %d: the %d rounds kept are not the newest, or not whole", number, len(kept))
 		}
-		if len(kept) < min(len(all), 22000) || !slices.Equal(kept, all[len(all)-len(kept):]) {
-			t.Fatalf("round %d: the %d posts kept are not the newest", number, len(kept))
+		withOneMore := 0
+		for _, r := range all[max(dropped-1, 0):] {
+			withOneMore += len(r.Texts)
+		}
+		if dropped > 0 && withOneMore <= 22000 {
+			t.Fatalf("round %d: there was room for one more round", number)
 		}
 	}
-	if got := ring.Since(8); len(got) != 1 || len(got[0].Texts) != 2 {
+	if got := ring.Since(10); len(got) != 1 || len(got[0].Texts) != 900 {
 		t.Errorf("%d rounds from the last on", len(got))
+	}
+}
+
+func load(disk [Pages][]byte) *Ring {
+	ring := new(Ring)
+	for i, snapshot := range disk {
+		ring.Load(i, snapshot)
+	}
+	return ring
+}
+
+// The ring has wrapped, and a round spans three pages. Any of their writes may be lost.
+func TestNoLostWriteLeavesPartOfARound(t *testing.T) {
+	var before [Pages][]byte
+	ring := new(Ring)
+	for n := range uint64(50) {
+		ring.Add(round(n, 500))
+	}
+	for i := range before {
+		before[i] = ring.Snapshot(i)
+	}
+	last := round(50, 3500)
+	changed := ring.Add(last)
+	for written := range 1 << len(changed) {
+		disk := before
+		for bit, i := range changed {
+			if written>>bit&1 == 1 {
+				disk[i] = ring.Snapshot(i)
+			}
+		}
+		again := load(disk)
+		again.Add(last)
+		kept := again.Since(0)
+		for i, r := range kept {
+			if want := map[bool]int{false: 500, true: 3500}[i == len(kept)-1]; len(r.Texts) != want || i > 0 && r.Number <= kept[i-1].Number {
+				t.Errorf("pages %03b: round %d is in place %d, with %d posts", written, r.Number, i, len(r.Texts))
+			}
+		}
 	}
 }
 

@@ -36,10 +36,15 @@ type reporter struct {
 	follower   *follower
 
 	enrolled bool // the client's number was confirmed at the start, or it has had a usable entry since
+
+	usableAt time.Time // the last step that ended with a usable entry
 }
 
 func (r *reporter) status() Status {
 	r.enrolled = r.enrolled || r.entry.hasUsable()
+	if r.entry.hasUsable() {
+		r.usableAt = r.clock.now
+	}
 	s := Status{
 		Enrolled: r.enrolled, Number: r.membership.number, Crowd: r.follower.crowd(), ClockError: r.clock.offset,
 	}
@@ -66,7 +71,11 @@ func (r *reporter) status() Status {
 func (r *reporter) diagnose() (stalled bool, problem error) {
 	count := make(map[error]int)
 	for _, p := range r.servers.peers {
-		count[r.servers.recentTrouble(p)]++
+		// A client with a usable entry does not hear of recoveries. So what it heard before it lost that
+		// entry may be long over, and servers that had trouble in turn must not add up.
+		if r.entry.hasUsable() || p.troubleAt.After(r.usableAt) {
+			count[r.servers.recentTrouble(p)]++
+		}
 	}
 	// Such a server is out of reach for every other rule, so the client keeps trying it.
 	otherVersions := r.servers.count(func(p *peer) bool { return p.otherVersion && r.servers.recentTrouble(p) != nil })
