@@ -150,6 +150,7 @@ func Open(cfg Config) (*Client, error) {
 	if c.state, err = readState(cfg.Folder, id); err != nil {
 		return nil, err
 	}
+	c.state.UseFederation(c.fed) // the owner may have put a new file in the folder
 	c.state.Outbox.Start(random())
 	c.unsent = c.state.Outbox.Unused()
 	proxy := cmp.Or(cfg.Proxy, id.Proxy)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -43,14 +42,9 @@ func (c *Client) enterEra() (entered bool) {
 		c.mu.Unlock()
 		return false
 	}
-	for n := 1; n <= federation.Size; n++ {
-		if !next.Server(n).Identity.Equal(c.fed.Server(n).Identity) {
-			c.state.Moves[n-1] = folder.Move{} // or the old move would override the new server's address
-		}
-	}
+	c.state.UseFederation(next)
 	c.fed, c.nextEra = next, nil
 	c.mu.Unlock()
-	// In this order, so that the folder never has the old server's move with the new server's card.
 	// If either write fails, the next run learns of the era again.
 	if c.save() == nil {
 		c.folder.WriteFile(folder.FederationFile, next.Marshal())

@@ -95,6 +95,7 @@ func join(
 	if c.state, err = readState(cfg.Folder, id); err != nil {
 		return err
 	}
+	c.state.UseFederation(fed)
 	progress("the servers are the ones that the invitation names; asking them to let you in")
 	number, err := c.enrol(ctx)
 	for c.enterEra() && (err == errTooFew || err == ErrOtherVersion) {

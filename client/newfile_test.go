@@ -7,7 +7,6 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 )
 
 // The client hears that five servers have moved. While it is away, those five seats go to new keys
@@ -15,7 +14,6 @@ import (
 // new file in the folder. Then the last two servers go down.
 func TestANewFederationFileOverridesTheMovesOfReplacedServers(t *testing.T) {
 	t.Parallel()
-	knownbug.Mark(t, "client-stuck")
 	replaced := []int{1, 2, 3, 4, 5}
 	factored.simulate(t, period, 1, func(w *testFederation) {
 		w.set(serverBehaviour{moves: w.move(replaced...)}, everyone...)

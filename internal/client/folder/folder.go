@@ -4,6 +4,7 @@
 package folder
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ed25519"
@@ -143,6 +144,28 @@ type State struct {
 	Confirmed bool
 	Moves     [federation.Size]Move // zero for a server that has not been heard to move
 	Outbox    outbox.Outbox
+
+	holders [federation.Size]holder // whose the Moves are; zeros in a file from before they were noted
+}
+
+// A holder is the start of the hash of a server's identity key.
+type holder [16]byte
+
+func holderOf(fed *federation.Federation, seat int) holder {
+	hash := sha256.Sum256(fed.Server(seat).Identity)
+	return holder(hash[:len(holder{})])
+}
+
+// UseFederation forgets each move that was not made by the seat's holder in fed. Such a move would override
+// the holder's own address. A move whose holder was not noted is taken for the founder's.
+func (s *State) UseFederation(fed *federation.Federation) {
+	for i := range s.Moves {
+		current := holderOf(fed, i+1)
+		if cmp.Or(s.holders[i], holderOf(fed.Eras()[0], i+1)) != current {
+			s.Moves[i] = Move{}
+		}
+		s.holders[i] = current
+	}
 }
 
 // A Move is a server's addresses for clients, whose signature has been checked.
@@ -153,16 +176,18 @@ type Move struct {
 }
 
 const (
-	urlOffset    = 8 + 1 + federation.MaxAddress // in a move: each address is padded
-	moveSize     = urlOffset + 1 + federation.MaxAddress
-	movesOffset  = 5
-	outboxOffset = movesOffset + federation.Size*moveSize
+	urlOffset     = 8 + 1 + federation.MaxAddress // in a move: each address is padded
+	moveSize      = urlOffset + 1 + federation.MaxAddress
+	movesOffset   = 5
+	outboxOffset  = movesOffset + federation.Size*moveSize
+	holdersOffset = outboxOffset + outbox.SnapshotSize
+	stateSize     = holdersOffset + federation.Size*len(holder{})
 )
 
 // SealState encrypts s under a key that only the identity yields. The result
 // has one size, and none of it repeats from one call to the next.
 func (id *Identity) SealState(s *State) []byte {
-	plain := make([]byte, outboxOffset, outboxOffset+outbox.SnapshotSize)
+	plain := make([]byte, outboxOffset, stateSize)
 	if s.Confirmed {
 		plain[0] = 1
 		binary.BigEndian.PutUint32(plain[1:], s.Number)
@@ -174,6 +199,9 @@ func (id *Identity) SealState(s *State) []byte {
 		slot[urlOffset] = uint8(copy(slot[urlOffset+1:], m.URL))
 	}
 	plain = append(plain, s.Outbox.Snapshot()...)
+	for _, h := range s.holders {
+		plain = append(plain, h[:]...)
+	}
 	return id.outboxCipher().Seal([]byte{version}, nil, plain, []byte{version})
 }
 
@@ -183,10 +211,10 @@ func (id *Identity) OpenState(file []byte) (*State, error) {
 		return nil, errOutbox
 	}
 	plain, err := id.outboxCipher().Open(nil, nil, file[1:], file[:1])
-	if err != nil || len(plain) < outboxOffset {
+	if err != nil || len(plain) != holdersOffset && len(plain) != stateSize {
 		return nil, errOutbox
 	}
-	box, err := outbox.Parse(plain[outboxOffset:])
+	box, err := outbox.Parse(plain[outboxOffset:holdersOffset])
 	if err != nil {
 		return nil, errOutbox
 	}
@@ -195,6 +223,9 @@ func (id *Identity) OpenState(file []byte) (*State, error) {
 		slot := plain[movesOffset+i*moveSize:][:moveSize]
 		address, url := slot[9:][:slot[8]], slot[urlOffset+1:][:slot[urlOffset]]
 		s.Moves[i] = Move{binary.BigEndian.Uint64(slot), string(address), string(url)}
+	}
+	for i, h := range slices.Collect(slices.Chunk(plain[holdersOffset:], len(holder{}))) {
+		s.holders[i] = holder(h)
 	}
 	return s, nil
 }

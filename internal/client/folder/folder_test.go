@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 func example() *Identity {
@@ -79,4 +81,32 @@ func FuzzState(f *testing.F) {
 			t.Errorf("opened %+v", got)
 		}
 	})
+}
+
+func TestAMoveLastsAsLongAsItsServer(t *testing.T) {
+	id, founded := example(), federationtest.New(federationtest.Options{})
+	key, change := founded.Newcomer(2, federationtest.Addresses{Client: "newcomer.example:2"})
+	changed := founded.Succeeded(federation.Succession{Change: change, First: 5}, key).Federation
+	move := Move{2, "moved.example:1", "https://moved.example"}
+	file := func(fed *federation.Federation) []byte {
+		s := new(State)
+		s.UseFederation(fed)
+		s.Moves[0], s.Moves[1] = move, move
+		return id.SealState(s)
+	}
+	plain := must.Get(id.outboxCipher().Open(nil, nil, file(changed)[1:], []byte{version}))
+	older := id.outboxCipher().Seal([]byte{version}, nil, plain[:holdersOffset], []byte{version})
+	for name, c := range map[string]struct {
+		file []byte
+		want Move
+	}{
+		"the founder's":         {file(founded.Federation), Move{}},
+		"the newcomer's":        {file(changed), move},
+		"from an older program": {older, Move{}},
+	} {
+		s := must.Get(id.OpenState(c.file))
+		if s.UseFederation(changed); s.Moves[0] != move || s.Moves[1] != c.want {
+			t.Errorf("%s: %+v", name, s.Moves[:2])
+		}
+	}
 }
