@@ -37,14 +37,16 @@ type reporter struct {
 
 	enrolled bool // the client's number was confirmed at the start, or it has had a usable entry since
 
-	usableAt time.Time // the last step that ended with a usable entry
+	hadUsable   bool      // at the end of the last step
+	usableUntil time.Time // the last step that began with a usable entry
 }
 
 func (r *reporter) status() Status {
 	r.enrolled = r.enrolled || r.entry.hasUsable()
-	if r.entry.hasUsable() {
-		r.usableAt = r.clock.now
+	if r.hadUsable {
+		r.usableUntil = r.clock.now
 	}
+	r.hadUsable = r.entry.hasUsable()
 	s := Status{
 		Enrolled: r.enrolled, Number: r.membership.number, Crowd: r.follower.crowd(), ClockError: r.clock.offset,
 	}
@@ -73,7 +75,7 @@ func (r *reporter) diagnose() (stalled bool, problem error) {
 	for _, p := range r.servers.peers {
 		// A client with a usable entry does not hear of recoveries. So what it heard before it lost that
 		// entry may be long over, and servers that had trouble in turn must not add up.
-		if r.entry.hasUsable() || p.troubleAt.After(r.usableAt) {
+		if r.hadUsable || !p.troubleAt.Before(r.usableUntil) {
 			count[r.servers.recentTrouble(p)]++
 		}
 	}
