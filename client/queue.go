@@ -177,15 +177,19 @@ type queue struct {
 func (q *queue) Unused() uint64 { return q.state.Outbox.Unused() }
 func (q *queue) Unsent() uint64 { return q.unsent }
 
+// nonces are as wide as this kind of table allows. If the table truncated a nonce, the client would
+// not recognise its post, and would send it again.
+func (q *queue) nonces() outbox.Nonces {
+	return outbox.Nonces{Secret: [32]byte(q.id.Key.Seed()), Max: encoder.For(q.fed, 0, record.Terms{}).MaxNonce()}
+}
+
 func (q *queue) Build(
 	round uint64, terms record.Terms, cutOff time.Time, client uint32,
 ) (*submission.Submission, error) {
 	table := encoder.For(q.fed, round, terms)
-	// If the table truncated the nonce, the client would not recognise its post, and would send it
-	// again.
 	next := outbox.NextRound{
 		Round: round, Chance: terms.Chance, CutOff: cutOff, Now: time.Now(),
-		Random: uint16(random()), Nonce: random() & table.MaxNonce(),
+		Random: uint16(random()), Nonces: q.nonces(),
 	}
 	q.mu.Lock()
 	post := q.state.Outbox.Take(next)
@@ -220,9 +224,8 @@ func (q *queue) Settle(res session.Result) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.events.add(Event{Kind: Verified, Round: r.Number, Record: r})
-	id, published, kept := q.state.Outbox.Settle(r, outbox.Evidence{
-		Federation: q.id.Federation, Included: res.Included, Digests: res.Digests,
-	})
+	evidence := outbox.Evidence{Federation: q.id.Federation, Included: res.Included, Digests: res.Digests}
+	id, published, kept := q.state.Outbox.Settle(r, evidence)
 	e := Event{Kind: Retry, Post: PostID(id), Round: r.Number, Why: res.Why}
 	if published {
 		e.Kind, e.Why = Published, ""
@@ -230,6 +233,8 @@ func (q *queue) Settle(res session.Result) {
 		e.Kind, e.Why = Kept, whyKept[kept]
 	}
 	q.events.add(e)
+	id = q.state.Outbox.SettleCopy(r, evidence, q.nonces())
+	q.events.add(Event{Kind: Published, Post: PostID(id), Round: r.Number})
 }
 
 // CopyFound writes the outbox at once, with posts or without, because after a crash the copy might

@@ -168,7 +168,8 @@ func (s *clientRun) Build(round uint64, terms record.Terms, cutOff time.Time, nu
 		}
 	}
 	post := s.outbox.Take(outbox.NextRound{
-		Round: round, Chance: terms.Chance, CutOff: cutOff, Now: s.time().Wall, Random: uint16(w.Uint32()), Nonce: w.Uint64() & table.MaxNonce(),
+		Round: round, Chance: terms.Chance, CutOff: cutOff, Now: s.time().Wall, Random: uint16(w.Uint32()),
+		Nonces: outbox.Nonces{Secret: [32]byte{byte(w.Uint64())}, Max: table.MaxNonce()},
 	})
 	w.require(!slices.Contains(s.voided, post.ID), "promise 4: client %d sends a voided post again unasked", number)
 	u := &upload{client: s.client, post: post.Post(), counts: post.ID != 0}

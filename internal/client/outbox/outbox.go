@@ -124,7 +124,7 @@ type NextRound struct {
 	Chance      uint32 // from that round's own terms
 	CutOff, Now time.Time
 	Random      uint16 // fresh and random; the post goes if Random < Chance
-	Nonce       uint64 // fresh and random
+	Nonces      Nonces
 }
 
 // Take uses up a round, and returns the post to send in it, or the zero Post. The
@@ -148,7 +148,7 @@ func (o *Outbox) Take(t NextRound) (taken Post) {
 		// If the clock has been set back, a post must not wait for the clock to catch up.
 		p.writtenAt ^= (p.writtenAt ^ now) & -uint64(lessOrEqual(now, p.writtenAt))
 		marked := *p
-		marked.sent, marked.round, marked.Nonce = 1, t.Round, t.Nonce
+		marked.sent, marked.round, marked.Nonce = 1, t.Round, t.Nonces.of(p.ID, t.Round)
 		p.setIf(selected, &marked)
 		taken.setIf(selected, &marked)
 	}
@@ -182,18 +182,30 @@ func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool
 	if r.Outcome == record.Voided {
 		sent.kept = max(sent.kept, Voided)
 	}
+	var gone [Slots]int
+	for i := range o.slots {
+		p := &o.slots[i]
+		selected := int(p.sent) & equal(p.round, r.Number)
+		gone[i] = selected & listed
+		p.setIf(selected, &sent)
+	}
+	o.remove(gone)
+	return sent.ID, listed == 1, sent.kept
+}
+
+// remove overwrites the first post for which selected has 1, if any, and closes the gap. It returns that post's ID.
+func (o *Outbox) remove(selected [Slots]int) (id uint64) {
 	shifting := 0
 	for i := range o.slots {
 		p, next := &o.slots[i], new(Post)
 		if i+1 < Slots {
 			next = &o.slots[i+1]
 		}
-		selected := int(p.sent) & equal(p.round, r.Number)
-		shifting |= selected & listed
-		p.setIf(selected, &sent)
+		id |= p.ID & -uint64(selected[i]&^shifting)
+		shifting |= selected[i]
 		p.setIf(shifting, next)
 	}
-	return sent.ID, listed == 1, sent.kept
+	return id
 }
 
 // hasDigest returns 1 if the digest of hash is among digests, and 0 if not. It always reads every

@@ -20,8 +20,10 @@ var (
 
 // anyRound is a round in which any waiting post may go.
 func anyRound(round, nonce uint64) NextRound {
-	return NextRound{Round: round, Chance: record.Certain, CutOff: later, Now: later, Nonce: nonce}
+	return NextRound{Round: round, Chance: record.Certain, CutOff: later, Now: later, Nonces: nonces(nonce)}
 }
+
+func nonces(secret uint64) Nonces { return Nonces{[32]byte{byte(secret)}, record.MaxNonce} }
 
 // byDigests is the evidence of a record with its digests.
 func byDigests(r *record.Record) Evidence {
@@ -42,8 +44,9 @@ func TestExactlyOnce(t *testing.T) {
 			r := record.Record{Number: uint64(len(records)), Verdict: record.Verdict{Outcome: outcome}}
 			for ; want+2 <= r.Number || prompt && want < r.Number; want++ {
 				box.Settle(&records[want], byDigests(&records[want]))
+				box.SettleCopy(&records[want], byDigests(&records[want]), nonces(0))
 			}
-			p := box.Take(NextRound{Round: r.Number, Chance: chance, CutOff: later, Now: later, Random: 1 << 15, Nonce: r.Number})
+			p := box.Take(NextRound{Round: r.Number, Chance: chance, CutOff: later, Now: later, Random: 1 << 15, Nonces: nonces(0)})
 			snapshot = box.Snapshot()
 			for _, p := range box.Posts() {
 				queued[p.Post().Text] = true

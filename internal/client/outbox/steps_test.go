@@ -36,6 +36,7 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		"cancelled":      {{ID: 1, Padded: queued(1, "b").Padded, cancelledAt: 1}, queued(2, "c"), {ID: 3, Padded: queued(3, "d").Padded, cancelledAt: 1}, queued(4, "e")},
 		"cancelled late": {{ID: 1, Padded: queued(1, "b").Padded, cancelledAt: uint64(later.UnixMilli())}},
 		"kept":           {{ID: 1, Padded: queued(1, "b").Padded, kept: Voided}},
+		"by a copy":      {queued(1, "b"), queued(2, "y")},
 		"lost":           {queued(1, "b")},
 	}
 	if name := os.Getenv("LANTERNWALL_QUEUE"); name != "" {
@@ -51,9 +52,10 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		}
 		box.Sweep()
 		box.Snapshot()
-		posts := []record.Post{{Text: "a", Nonce: 9}, {Text: long, Nonce: 9}}
+		posts := []record.Post{{Text: "a", Nonce: 9}, {Text: "y", Nonce: nonces(9).of(2, 5)}, {Text: long, Nonce: nonces(9).of(1, 5)}}
 		r := &record.Record{Number: 5, Verdict: record.Verdict{Outcome: record.Published}, Posts: posts}
 		box.Settle(r, byDigests(r))
+		box.SettleCopy(r, byDigests(r), nonces(9))
 		box.Take(anyRound(6, 9))
 		box.Sweep()
 		box.Settle(&record.Record{Number: 6, Verdict: r.Verdict}, Evidence{Included: true})
