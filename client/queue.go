@@ -61,7 +61,7 @@ func LevelOf(members int) (Level, error) { return outbox.LevelOf(members) }
 var Unguarded = Guards{Crowd: AnyCrowd, NoWait: true}
 
 // A PostID names a post in events, across restarts too. It never leaves the
-// client, and is never zero.
+// client, and is never zero. Do not keep it: with the folder's key it shows who wrote the post.
 type PostID uint64
 
 // Post accepts a text of 1 to 160 bytes, and returns at once. It causes no

@@ -51,11 +51,28 @@ Each test failed before its fix. The first two faults published a post twice.
   Every server that replayed the block would then have dropped the admissions after it. Now five Audited begin it, and Holdings has one kind again. See `TestPlantedStatementsChangeNoAdmissionInAnOlderLog`.
   Until a federation's first audit, no copy can be found. No post has come out under this program by then.
 
-## What stays open
+## A copy that is cut off
 
 Two copies make a header for the same round. One is admitted with the post, and stops. The other is cut off or crashes for the rest of that round, and is back for the next.
-It takes the round for one that it missed, and sends the post. `TestACopyThatIsCutOffForARoundPublishesNothingTwice` shows it, and is marked `two-copies`.
+It took the round for one that it had missed, and sent the post again.
 
-We tried asking three servers after every round without a receipt. That test then passed. But overloaded servers got 9.5 handshakes a round from each client,
-and ten dropouts cost 60. That fails `TestOverloadedServersAreNotBuriedInHandshakes` and `TestAClientThatDoesNotReadIsSentLittle`, and would feed a collapse. We took it out.
-A cure without handshakes would have each header name the admission before it, and the ledger refuse one that names another. That was not built.
+Now a nonce is a hash of the key, the post's ID and the round, so both copies give a post the same digest. A client without a receipt already fetches the round's digests.
+It now looks there for each of its posts, since the other copy may have chosen another. Nothing on the wire has changed.
+`TestACopyThatIsCutOffForARoundPublishesNothingTwice` failed before. `TestACopyFindsThePostThatTheOtherChose` has the second case.
+
+It costs 64 passes over the digests in a round without a receipt. And a post's ID, with the key, now shows who wrote the post. The ID is erased with the text.
+Three older tests now change the nonces in their records, so that they still need the servers to find the copy.
+
+## What stays open
+
+The copies choose different posts for round N. The one that is cut off builds N + 1 before it has the record of N, and chooses the post that the other has published.
+`TestACopyThatLacksTheRecordPublishesNothingTwice` shows it, and is marked `two-copies`. We tried two cures, and took both out:
+
+- **Asking three servers after every round without a receipt.** Overloaded servers got 9.5 handshakes a round from each client, and ten dropouts cost 60.
+  That fails `TestOverloadedServersAreNotBuriedInHandshakes` and `TestAClientThatDoesNotReadIsSentLittle`, and would feed a collapse.
+- **Making no header for N + 1 without N's receipt or record, and asking three servers only once that record is late.** The marked test and both budgets then passed.
+  But liars who hide records could turn one missed round into more. `TestCensorsThatHideRecordsCostAtMostTwoRounds` failed in all eight runs where it had failed in four, with up to four rounds lost in a row.
+  Three other tests failed too. That would let two liars keep any client out, to protect those who run two copies.
+
+The client could send an empty table in N + 1 instead. But whoever withheld receipts and records from some clients would then know that none of them wrote a post of N + 1, though all were counted in its crowd.
+A cure without these faults would have each header name the admission before it, and the ledger refuse one that names another. That was not built.
