@@ -3,7 +3,7 @@
 // scripts around it.
 //
 // The tab sends it requests as messages, and each gets one reply. This program handles "start",
-// "lock", "discard" and "status". It passes the rest to package view, which both clients share.
+// "lock", "discard", "forget" and "status". It passes the rest to package view, which both clients share.
 package main
 
 import (
@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"sync"
 	"syscall/js"
 
 	"github.com/lanternwall/lanternwall/client"
@@ -36,7 +37,7 @@ func main() {
 	select {}
 }
 
-// A program needs no mutex: the tab sends nothing else while a "start" or a "lock" request is
+// A program needs no mutex: the tab sends nothing else while a "start", "lock" or "forget" request is
 // unanswered.
 type program struct {
 	folder     abfile.Folder
@@ -64,10 +65,12 @@ type outcome struct {
 
 func (p *program) answer(method, target string, body []byte) (status int, reply []byte) {
 	switch target {
-	case "start", "lock", "discard":
-	case "status": // for the drill, and for measuring how late a table leaves
+	case "start", "lock", "discard", "forget":
+	case "status": // for the loader, for the drill, and for measuring how late a table leaves
 		s := p.client.Status()
-		reply, _ = json.Marshal(map[string]any{"number": s.Number, "moment": s.UploadAt.Add(-s.ClockError).UnixMicro()})
+		reply, _ = json.Marshal(map[string]any{
+			"number": s.Number, "moment": s.UploadAt.Add(-s.ClockError).UnixMicro(), "ended": hasEnded(s),
+		})
 		return 200, reply
 	default:
 		return p.view.Answer(context.Background(), method, target, body)
@@ -79,6 +82,8 @@ func (p *program) answer(method, target string, body []byte) (status int, reply 
 		o.Unspent, err = p.start(r)
 	} else if err == nil && target == "lock" {
 		err = p.lock(r.Passphrase)
+	} else if err == nil && target == "forget" {
+		err = p.forget()
 	} else if err == nil {
 		err = p.discardQueue()
 	}
@@ -104,6 +109,23 @@ func (p *program) discardQueue() error {
 		return err
 	}
 	return p.folder.WriteFile(folder.ChangesFile, nil)
+}
+
+// hasEnded reports whether three servers say that the key can never take part again.
+func hasEnded(s client.Status) bool {
+	return s.Problem == client.ErrRemoved || s.Problem == client.ErrExcluded
+}
+
+// forget stops the client and deletes its key and its queue, so that the browser can join again.
+// The changes go before the key, because under another key they would count as damaged.
+func (p *program) forget() error {
+	p.stop() // its last write is of no more use
+	for _, name := range []string{folder.ChangesFile, folder.IdentityFile, folder.OutboxFile, folder.FederationFile} {
+		if err := p.folder.WriteFile(name, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 var (
@@ -155,7 +177,7 @@ func (p *program) start(r request) (unspent bool, err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error, 1)
 	go func() { stopped <- c.Run(ctx) }()
-	p.client, p.view, p.passphrase, p.stop = c, v, r.Passphrase, func() error { cancel(); return <-stopped }
+	p.client, p.view, p.passphrase, p.stop = c, v, r.Passphrase, sync.OnceValue(func() error { cancel(); return <-stopped })
 	return unspent, nil
 }
 

@@ -6,6 +6,7 @@
 (async () => {
   const loader = document.getElementById("loader");
   const extras = document.getElementById("extras").content.firstElementChild.cloneNode(true);
+  const offer = document.getElementById("offer").content.firstElementChild.cloneNode(true);
   const $ = (id) => loader.querySelector("#" + id) ?? extras.querySelector("#" + id);
   const root = document.documentElement;
   const query = new URLSearchParams(location.search);
@@ -17,7 +18,7 @@
   root.lang = wanted.find((language) => Object.hasOwn(words, language)) ?? "en";
   root.dir = root.lang === "ar" ? "rtl" : "ltr";
   function translate() {
-    for (const part of [loader, extras]) {
+    for (const part of [loader, extras, offer]) {
       for (const e of part.querySelectorAll("[data-word]")) e.textContent = words[root.lang][e.dataset.word];
     }
   }
@@ -111,7 +112,9 @@
       history.replaceState(history.state, "", location.pathname + location.search);
       navigator.storage.persist?.(); // or the browser may drop the folder when its disk is full
       $("unspent").hidden = !unspent;
-      showPage().catch((error) => show("failed", "again", String(error)));
+      showPage()
+        .then(() => unspent && offerNewLink())
+        .catch((error) => show("failed", "again", String(error)));
     }
   }
   $("unlock").onsubmit = (event) => {
@@ -137,6 +140,19 @@
         document.head.append(Object.assign(script, { src: attributes.src.value, onload, onerror }));
       });
     }
+  }
+
+  // A link alone never erases a key. The servers must have ended that key's membership, and its owner must agree.
+  async function offerNewLink() {
+    while (!(await command("status")).ended) await new Promise((later) => setTimeout(later, 1000));
+    $("unspent").hidden = true;
+    document.getElementById("trouble")?.after(offer);
+    await new Promise((pressed) => (offer.querySelector("button").onclick = pressed));
+    offer.inert = true;
+    const { problem, detail } = await command("forget", {});
+    if (problem) throw new Error(detail);
+    history.replaceState(history.state, "", "#" + invitation);
+    location.reload();
   }
 
   $("lock").onsubmit = async (event) => {
