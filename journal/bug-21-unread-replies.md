@@ -22,6 +22,7 @@ Every other reader then got status 503 for any usual round. `read` took a liar's
 ## Cost
 
 A `.bin` is read and hashed twice, and each of its readers holds 16 KiB. It takes about twice as much of the port's rate of writes.
+While any server is busy, a round with a withheld post takes ten seconds.
 With fewer than three servers up, `read` now fails at a round with a withheld post.
 
 What is left:

@@ -26,7 +26,7 @@ Two attempts fell short. With pages of 1,000 posts it grew by 138 MB, and with t
 
 A large round takes several pages. A link with `#r3p1500` from before now opens the first of them. A post's own address has not changed.
 
-The budget is still for rounds of up to 5,000 posts. A larger round is read whole, and its JSON is made whole.
+The budget is still for rounds of up to 5,000 posts. A larger round is read whole, and its JSON is made whole. With 50,000 hostile posts a round, the server grew by 389 MB, where it was 1.9 GB.
 A flood of one kind of request, over many paths, can still fill that kind's turn for those who share its address.
 
 ## Test
