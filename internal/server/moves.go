@@ -81,9 +81,13 @@ func (m *addressUpdater) learnFromPeer(from int, moved *wire.Moved) error {
 	return errors.New("the addresses are invalid, or another server's")
 }
 
-// followLog learns each move that is in the log, and saves it in the federation's file.
+// followLog learns each move that is in the log. It keeps the federation's file up to date with
+// the moves and the era, and keeps trying if it cannot write.
 func (m *addressUpdater) followLog(ctx context.Context) {
 	saved := federation.NewDirectory(m.fed)
+	onDisk, err := federation.Load(m.file)
+	stale, warned := err == nil && onDisk.Era() < m.fed.Era(), false
+	var retryAt time.Time
 	m.replica.Await(ctx, func() bool {
 		for i, a := range m.replica.Moves() {
 			if learnt, _ := saved.Learn(i+1, a); !learnt {
@@ -96,9 +100,16 @@ func (m *addressUpdater) followLog(ctx context.Context) {
 				m.logger.Warn("the log has newer addresses for this server than its own files had: " +
 					"if they are wrong, run `lanternwall federation move`")
 			}
-			// The ledger has the move too, so a home folder that is read-only loses little.
-			if err := homedir.SaveFederation(m.file, saved.Federation()); err != nil {
-				m.logger.Warn("cannot keep the new addresses in the federation file", "err", err)
+			stale = true
+		}
+		if stale && !time.Now().Before(retryAt) {
+			// The data folder has it all too, so a home folder that is read-only loses little.
+			err := homedir.SaveFederation(m.file, saved.Federation())
+			if stale = err != nil; stale && !warned {
+				m.logger.Warn("cannot bring the federation file up to date; still trying", "err", err)
+			}
+			if warned = stale; stale {
+				retryAt = time.Now().Add(announceInterval)
 			}
 		}
 		return false

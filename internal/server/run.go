@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"path/filepath"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -18,13 +17,11 @@ func Run(ctx context.Context, config Config) error {
 	if err := checkNotForked(config); err != nil {
 		return err
 	}
-	known := federation.NewDirectory(config.Federation)
-	if saved, err := federation.Load(filepath.Join(config.Home, homedir.DataDir, homedir.EraFile)); err == nil {
-		// The home folder's file may be from a backup. Package datadir deals with a saved one that is damaged.
-		if err := known.Merge(saved); err != nil && saved.ID() == config.Federation.ID() {
-			return err
-		}
+	newest, err := config.NewestFederation()
+	if err != nil {
+		return err
 	}
+	known := federation.NewDirectory(newest)
 	webPort := newWebPort(config)
 	for ; ; config.warm = true {
 		config.Federation = known.Federation()

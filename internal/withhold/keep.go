@@ -18,6 +18,8 @@ const (
 	// maxBackoff limits the delay, which doubles each time, before a server that lacked a
 	// text is asked again.
 	maxBackoff = time.Hour
+	// silentBackoff is that limit for a server that gave no answer. It may have the last copy.
+	silentBackoff = 4 * time.Second
 )
 
 // Apply makes an archive obey the list at path. It must succeed before the archive is
@@ -77,10 +79,11 @@ func FetchMissing(ctx context.Context, a *archive.Archive, fetch func(context.Co
 			if time.Now().Before(retries[n].retryAt) || ctx.Err() != nil {
 				continue
 			}
-			if r, err := fetch(ctx, n); err == nil && r.Number == n {
-				a.Fill(r) // if Fill fails, the round is still wanted
+			limit := silentBackoff
+			if r, err := fetch(ctx, n); err == nil && r.Number == n && a.Fill(r) == nil {
+				limit = maxBackoff
 			}
-			backoff := min(max(2*retries[n].backoff, pollInterval), maxBackoff)
+			backoff := min(max(2*retries[n].backoff, pollInterval), limit)
 			retries[n] = retryState{time.Now().Add(backoff), backoff}
 		}
 	}

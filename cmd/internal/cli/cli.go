@@ -34,11 +34,23 @@ func Group(root *cobra.Command, title string, commands ...*cobra.Command) {
 	}
 }
 
+// errCtrlC ends a command's context when a person has interrupted it, and not the system.
+var errCtrlC = fmt.Errorf("interrupted: %w", context.Canceled)
+
 // Main runs a program.
 func Main(root *cobra.Command) {
 	// The first signal asks for a clean stop; a second one ends the process.
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
+	ctx, stop := context.WithCancelCause(context.Background())
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() {
+		first := <-signals
+		signal.Stop(signals)
+		if first == os.Interrupt {
+			stop(errCtrlC)
+		}
+		stop(nil)
+	}()
 	root.SilenceUsage, root.SilenceErrors = true, true
 	argsAccepted := false
 	onRun(root, func() { argsAccepted = true })

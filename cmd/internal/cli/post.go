@@ -44,11 +44,22 @@ func postCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			r := page.Request{Dir: flags.home, Text: text, NoWait: noWait, Cancel: cmd.Context().Done(), Progress: say}
+			// Only its owner cancels a post. When the system ends this command, as at a shutdown, the post stays.
+			watching, stopWatching := context.WithCancel(context.WithoutCancel(cmd.Context()))
+			defer stopWatching()
+			cancelled := make(chan struct{})
+			defer context.AfterFunc(cmd.Context(), func() {
+				if context.Cause(cmd.Context()) == errCtrlC {
+					close(cancelled)
+				} else {
+					stopWatching()
+				}
+			})()
+			r := page.Request{Dir: flags.home, Text: text, NoWait: noWait, Cancel: cancelled, Progress: say}
 			if cmd.Flags().Changed("crowd") {
 				r.Crowd = &crowd
 			}
-			return page.Post(context.WithoutCancel(cmd.Context()), r)
+			return page.Post(watching, r)
 		},
 	}
 	flags.addHome(cmd)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 )
@@ -46,6 +47,12 @@ func TestAdvice(t *testing.T) {
 		{"ok         v1↵<U+001B>[2J x\n", 0, func(s *health.Status) { s.Peers[0].Build = "v1\n\x1b[2J\tx" }},
 		{"another version  ", 1, func(s *health.Status) { s.Peers[0].Connected, s.Peers[0].OtherVersion = false, true }},
 		{"runs another version of the protocol", 1, func(s *health.Status) { s.Peers[0].Connected, s.Peers[0].OtherVersion = false, true }},
+		{"seems to have texts that this server is still fetching", 1, func(s *health.Status) {
+			s.MissingTexts = health.MissingTexts{Newest: []archive.Gap{{Round: 4, Post: 1}, {Round: 3, Post: 1, Reason: "why"}}, Total: 2}
+			for i := range s.Peers[1:] {
+				s.Peers[i].MissingTexts = health.MissingTexts{Newest: s.MissingTexts.Newest[:1], Total: 1}
+			}
+		}},
 		{"Make room", 1, func(s *health.Status) { s.State = health.DiskFailing }},
 		{"needs no help", 1, func(s *health.Status) { s.State = health.CatchingUp }},
 		{"agree on nothing", 1, func(s *health.Status) { s.State = health.LogStalled }},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
@@ -111,6 +112,16 @@ func (r *Report) assessSelf() {
 	}
 }
 
+// mayFetchFrom reports whether this server wants a text that a peer does not say that it lacks.
+func (r *Report) mayFetchFrom(p health.PeerStatus) bool {
+	own, theirs := r.MissingTexts, p.MissingTexts
+	return slices.ContainsFunc(own.Newest, func(gap archive.Gap) bool {
+		same := func(other archive.Gap) bool { return other.Round == gap.Round && other.Post == gap.Post }
+		couldBeUnlisted := theirs.Total > len(theirs.Newest) && theirs.Total >= own.Total
+		return gap.Reason == "" && !slices.ContainsFunc(theirs.Newest, same) && !couldBeUnlisted
+	})
+}
+
 func (r *Report) assessPeers() {
 	alone := !slices.ContainsFunc(r.Peers, func(p health.PeerStatus) bool { return p.Connected })
 	faulty := 0
@@ -124,6 +135,10 @@ func (r *Report) assessPeers() {
 			r.advise("Server %d (%s) cannot be reached. Tell its operator.", p.Server, p.Name)
 		case r.lags(p):
 			r.advise("Server %d (%s) is behind. If it has not caught up in a few minutes, tell its operator.",
+				p.Server, p.Name)
+		}
+		if p.Connected && r.mayFetchFrom(p) {
+			r.advise("Server %d (%s) seems to have texts that this server is still fetching. Until that is done, it should not be rebuilt.",
 				p.Server, p.Name)
 		}
 		if len(p.Lies) == 1 && p.Lies[0].About == health.SignedTwice {

@@ -29,6 +29,9 @@ func findVoter(ctx context.Context, home string) (v voter, err error) {
 	if v.config, err = homedir.Load(home); err != nil {
 		return v, err
 	}
+	if v.config.Federation, err = v.config.NewestFederation(); err != nil {
+		return v, err
+	}
 	if v.private, err = PrivatePortOf(home); err != nil {
 		return v, err
 	}

@@ -53,7 +53,7 @@ func Open(path string, fed *federation.Federation, self int, logger *slog.Logger
 	var err error
 	d.unlock, err = durable.Lock(path)
 	if errors.Is(err, durable.ErrLocked) {
-		return nil, fmt.Errorf("another server is already using %s: stop it first", path)
+		return nil, fmt.Errorf("cannot use %s (%w): stop the other server or mirror, or let `lanternwall withhold` finish", path, err)
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot lock the data folder (%w): check the disk and its permissions", err)
 	}

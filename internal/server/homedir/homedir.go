@@ -79,6 +79,18 @@ func Load(dir string) (c Contents, err error) {
 // Path returns the path of a file or folder in the home folder.
 func (c Contents) Path(name string) string { return filepath.Join(c.Home, name) }
 
+// NewestFederation returns the federation with the latest era that the folder knows. The home's own
+// file may be from a backup, or may have been impossible to write. A damaged [EraFile] is passed over.
+func (c Contents) NewestFederation() (*federation.Federation, error) {
+	known := federation.NewDirectory(c.Federation)
+	if saved, err := federation.Load(filepath.Join(c.Home, DataDir, EraFile)); err == nil {
+		if err := known.Merge(saved); err != nil && saved.ID() == c.Federation.ID() {
+			return nil, err
+		}
+	}
+	return known.Federation(), nil
+}
+
 // MayRun reports whether the key has a seat, has had one, or is marked as waiting or retired.
 func (c Contents) MayRun() bool {
 	return c.Federation.EverHadSeat(c.Key) || !Missing(c.Path(WaitingFile)) || !Missing(c.Path(RetiredFile))
