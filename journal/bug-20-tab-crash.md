@@ -35,4 +35,5 @@ We did not build these:
 
 `TestNoServerCanCrashATab` floods Chromium in six ways, with 2,200 MiB each. The browser hung up after 6 to 88 MiB, and the tab grew by 11 MiB.
 The test also fails if the page opens a WebSocket, as it did before the fix. It replaces the two tests that showed the bug, which needed one.
-`internal/ui/web/stream_test.go` tests the server's end. Safari and phones were not tried.
+`internal/ui/web/stream_test.go` tests the server's end. Firefox was run once, and so were whole tables. Safari and phones were not tried, nor was a real browser over HTTPS.
+The abuses of the WebSocket were played once through 500 such tunnels, and grew a server by up to 98 MB. No test repeats that.
