@@ -24,9 +24,9 @@ About 30 bytes for each signature. The time was not measured.
 A liar can put such a record inside a block. If the write of that block is torn, the server reports damage where there is none, and waits as after a loss.
 
 A file that is cut short, or whose whole end is overwritten, still looks like an append that never finished. Nothing in the file can tell the two apart.
-Nor can the mark of progress, which has only the height. A mark for each signature could, at twice the synced writes. That was not tried.
+The mark of progress now can: see [bug 53](bug-53-votes-cut-short.md).
 
 ## Test
 
 `TestNoChangedBitLosesAVoteUnnoticed`. It also cuts the file at every byte, and demands no report.
-`TestDamageBetweenTwoLocksDoesNotSilenceAServer` has the older lock. `TestVotesThatAreCutShortAreMissed` is marked `votes-cut-short`.
+`TestDamageBetweenTwoLocksDoesNotSilenceAServer` has the older lock.

@@ -147,6 +147,11 @@ func (c *chain) load() error {
 		c.progress.lost.Store(true)
 	}
 	c.progress.load(c.state.LastBlockHeight, from == nil)
+	// A file that is cut short looks like an append that never finished. Only the mark can tell.
+	if signed := c.progress.newest().signed; !c.progress.lost.Load() && signed.height > c.state.LastBlockHeight &&
+		c.wal.lastSigned().before(signed) {
+		c.damaged("votes that this server had saved are missing from engine/wal")
+	}
 	if c.progress.lost.Load() {
 		c.wal.dropLocksWithoutBlocks()
 	}

@@ -87,8 +87,8 @@ type Config struct {
 	// Permit is a file that is there only if this server has never signed in this log. Without it,
 	// an empty Dir counts as lost. The Log removes it once Dir has a log.
 	Permit string
-	// Mark, if set, is a file in which the Log keeps the height that it has saved. It should be
-	// where a loss or an old copy of Dir does not reach.
+	// Mark, if set, is a file in which the Log keeps the height that it has saved, and the step at
+	// which it last signed. It should be where a loss or an old copy of Dir does not reach.
 	Mark string
 	// Patience is how long servers that have all just started wait for missing ones. A server that
 	// has lost votes gives the others twice as long to decide without it.

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
@@ -27,7 +29,7 @@ type progress struct {
 	// forgotten is the last height that lost votes can have been for. It is unknown until enough peers report.
 	forgotten int64
 
-	marked     [2]int64 // the heights in the mark's two slots
+	marked     [2]mark // the file's two slots
 	markFailed bool
 	permitUsed bool
 }
@@ -36,16 +38,36 @@ type progress struct {
 // cannot tear both.
 const (
 	slotSpacing = 4096
-	slotSize    = 32 + 8 + 4
+	slotSize    = 32 + 8 + 13 + 4
 )
 
-func markSlot(id [32]byte, height int64) []byte {
-	slot := binary.BigEndian.AppendUint64(id[:], uint64(height))
+// A mark is how far a server has got. Neither part ever goes back.
+type mark struct {
+	height int64 // of the last block that it saved
+	signed step  // the last at which a signature may have left it
+}
+
+func (m mark) merge(n mark) mark {
+	return mark{max(m.height, n.height), slices.MaxFunc([]step{m.signed, n.signed}, step.compare)}
+}
+
+func (m mark) slot(id [32]byte) []byte {
+	slot := binary.BigEndian.AppendUint64(id[:], uint64(m.height))
+	slot = binary.BigEndian.AppendUint64(slot, uint64(m.signed.height))
+	slot = append(binary.BigEndian.AppendUint32(slot, uint32(m.signed.round)), byte(m.signed.kind))
 	return binary.BigEndian.AppendUint32(slot, crc32.ChecksumIEEE(slot))
 }
 
+func parseSlot(slot []byte) (id [32]byte, m mark, intact bool) {
+	id, m.height = [32]byte(slot), int64(binary.BigEndian.Uint64(slot[32:]))
+	m.signed = step{int64(binary.BigEndian.Uint64(slot[40:])), int32(binary.BigEndian.Uint32(slot[48:])), cmtproto.SignedMsgType(slot[52])}
+	return id, m, slices.Equal(slot, m.slot(id))
+}
+
+func (p *progress) newest() mark { return p.marked[0].merge(p.marked[1]) }
+
 // reached returns the highest block that the mark says this server has saved.
-func (p *progress) reached() int64 { return max(p.marked[0], p.marked[1]) }
+func (p *progress) reached() int64 { return p.newest().height }
 
 // load works out whether votes are lost. The folder reaches the given height.
 func (p *progress) load(height int64, empty bool) {
@@ -67,11 +89,9 @@ func (p *progress) readMark() (intact bool) {
 	b, err := os.ReadFile(p.cfg.Mark)
 	if len(b) == slotSpacing+slotSize {
 		for i := range p.marked {
-			slot := b[i*slotSpacing:][:slotSize]
-			id, height := [32]byte(slot), int64(binary.BigEndian.Uint64(slot[32:]))
-			sound := slices.Equal(slot, markSlot(id, height))
+			id, m, sound := parseSlot(b[i*slotSpacing:][:slotSize])
 			if intact = intact || sound; sound && id == p.cfg.ID {
-				p.marked[i] = height
+				p.marked[i] = m
 			}
 		}
 	}
@@ -104,33 +124,42 @@ func (p *progress) saved(height int64) error {
 		}
 	}
 	p.permitUsed = true
-	if p.cfg.Mark != "" && height > p.reached() {
-		err := p.writeMark(height)
-		if err != nil && !p.markFailed {
-			p.cfg.Logger.Warn("cannot mark this server's progress, so it could not tell if its data were replaced "+
-				"by an old copy: let it write that file", "where", p.cfg.Mark, "err", err)
-		}
-		p.markFailed = err != nil
-	}
+	p.raise(mark{height: height})
 	return nil
 }
 
-func (p *progress) writeMark(height int64) error {
-	slot := markSlot(p.cfg.ID, height)
+// raise marks what is already durable in the folder, so that no crash leaves the mark ahead of it.
+func (p *progress) raise(m mark) {
+	if m = m.merge(p.newest()); p.cfg.Mark == "" || m == p.newest() {
+		return
+	}
+	err := p.writeMark(m)
+	if err != nil && !p.markFailed {
+		p.cfg.Logger.Warn("cannot mark this server's progress, so it could not tell if its data were replaced "+
+			"by an old copy: let it write that file", "where", p.cfg.Mark, "err", err)
+	}
+	p.markFailed = err != nil
+}
+
+func (p *progress) writeMark(m mark) error {
+	slot := m.slot(p.cfg.ID)
 	f, err := os.OpenFile(p.cfg.Mark, os.O_WRONLY, 0)
 	if err == nil {
 		defer f.Close()
 	}
-	if err != nil || p.reached() == 0 {
+	if err != nil || p.newest() == (mark{}) {
 		if err = durable.WriteFile(p.cfg.Mark, slices.Concat(slot, make([]byte, slotSpacing-slotSize), slot)); err == nil {
-			p.marked = [2]int64{height, height}
+			p.marked = [2]mark{m, m}
 		}
 		return err
 	}
-	older := slices.Index(p.marked[:], min(p.marked[0], p.marked[1]))
+	older := 0
+	if p.marked[0] == p.newest() {
+		older = 1
+	}
 	_, err = f.WriteAt(slot, int64(older*slotSpacing))
 	if err = errors.Join(err, f.Sync()); err == nil {
-		p.marked[older] = height
+		p.marked[older] = m
 	}
 	return err
 }

@@ -41,9 +41,10 @@ const walLimit = 1 << 20
 // The copy in memory is authoritative while the process lives. It belongs to the chain's writer.
 type wal struct {
 	dir     string
-	self    int32    // our place among the validators
-	rotated []string // files that an older program left, until the first rewrite
-	decided int64    // the newest height whose block is durable
+	mark    func(mark) // is told of each step that has been saved, before its signature leaves
+	self    int32      // our place among the validators
+	rotated []string   // files that an older program left, until the first rewrite
+	decided int64      // the newest height whose block is durable
 	ballots map[int64]*ballot
 	size    int64 // of the file
 	slack   int   // how much of that may be needless
@@ -148,7 +149,21 @@ func (w *wal) append(records []byte) error {
 	}
 	offset := w.size
 	w.size += int64(len(records))
-	return durable.WriteTail(walPath(w.dir), offset, records)
+	if err := durable.WriteTail(walPath(w.dir), offset, records); err != nil {
+		return err
+	}
+	w.mark(mark{signed: w.lastSigned()})
+	return nil
+}
+
+// lastSigned returns the last step at which we have signed, among the undecided heights.
+func (w *wal) lastSigned() (last step) {
+	for _, b := range w.ballots {
+		if last.before(b.last) {
+			last = b.last
+		}
+	}
+	return last
 }
 
 // rewrite replaces the file with the ballots after a height, whose block must be durable. Each
@@ -168,6 +183,7 @@ func (w *wal) rewrite(decided int64) error {
 		return err
 	}
 	w.size, w.slack = int64(len(records)), 0
+	w.mark(mark{signed: w.lastSigned()})
 	for ; len(w.rotated) > 0; w.rotated = w.rotated[1:] {
 		if err := durable.Remove(w.rotated[0]); err != nil {
 			return err
@@ -240,7 +256,8 @@ func walRecord(m consensus.WALMessage) []byte {
 // have been cut short: a height is ended only when the block before is durable.
 func (c *chain) loadWAL() error {
 	height := c.state.LastBlockHeight
-	w := &wal{dir: c.cfg.Dir, self: c.validatorIndex(c.cfg.Self), decided: height, ballots: map[int64]*ballot{}}
+	w := &wal{dir: c.cfg.Dir, mark: c.progress.raise, self: c.validatorIndex(c.cfg.Self), decided: height,
+		ballots: map[int64]*ballot{}}
 	for _, dir := range []string{w.dir, filepath.Dir(walPath(w.dir))} {
 		paths, err := rotatedWALs(dir)
 		if err != nil {

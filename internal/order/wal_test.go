@@ -18,7 +18,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
@@ -351,7 +350,6 @@ func TestDamageBetweenTwoLocksDoesNotSilenceAServer(t *testing.T) {
 
 // The file loses a synced vote, with all that follows it. No power cut does that, but one leaves the same bytes.
 func TestVotesThatAreCutShortAreMissed(t *testing.T) {
-	knownbug.Mark(t, "votes-cut-short")
 	c := newCluster(t, 0)
 	cfg := c.configs[7-1]
 	cfg.Mark = cfg.Dir + ".mark"
@@ -362,5 +360,43 @@ func TestVotesThatAreCutShortAreMissed(t *testing.T) {
 	must.Get(0, os.Truncate(walPath(cfg.Dir), size))
 	if chain = c.reload(cfg).chain; chain.wal.ballots[1] == nil && !chain.progress.lost.Load() {
 		t.Error("the server has lost a vote, and does not know")
+	}
+}
+
+// The file is cut at every byte. That is a loss exactly if a signature that may have left is gone.
+func TestOnlyACutBeforeAMarkedSignatureIsALoss(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0)
+	cfg, reported := c.configs[7-1], false
+	cfg.Mark, cfg.Damaged = cfg.Dir+".mark", func(string) { reported = true }
+	chain := c.reload(cfg).chain
+	must.Get(0, errors.Join(chain.flush(), chain.wal.rewrite(0)))
+	must.Get(0, chain.wal.saveVote(signedVote(chain, 7, step{1, 0, prevote}, types.BlockID{}), nil, nil))
+	needed, olderMark := chain.wal.size-int64(len(endOfHeight(0))), must.Get(os.ReadFile(cfg.Mark))
+	must.Get(0, chain.wal.saveVote(signedVote(chain, 7, step{1, 0, precommit}, types.BlockID{}), nil, nil))
+	whole := must.Get(os.ReadFile(walPath(cfg.Dir)))
+	lostAt := func(size int64) bool {
+		must.Get(0, os.Truncate(walPath(cfg.Dir), size))
+		reported = false
+		lost := c.reload(cfg).chain.progress.lost.Load()
+		if lost != reported {
+			t.Errorf("at byte %d, lost is %v and reported is %v", size, lost, reported)
+		}
+		return lost
+	}
+
+	// Power fails before the second vote is marked, and so before it leaves.
+	must.Get(0, os.WriteFile(cfg.Mark, olderMark, 0o600))
+	for size := int64(len(whole)); size >= 0; size-- {
+		if lostAt(size) != (size < needed) {
+			t.Fatalf("wrong at byte %d; the marked vote ends at %d", size, needed)
+		}
+	}
+
+	// If that vote did reach the disk, the next engine sends it.
+	must.Get(0, os.WriteFile(walPath(cfg.Dir), whole, 0o600))
+	must.Get(0, c.reload(cfg).chain.wal.rewrite(0))
+	if !lostAt(needed) {
+		t.Error("a vote that was taken up again is not missed")
 	}
 }
