@@ -38,7 +38,7 @@ Servers 3 to 7 hold the same bytes in both. If 1 and 2 are down and no client co
 
 Old data beside a read-only home is the same case. So are five homes restored from backups, beside two servers that were away: all seven are heard, and the best log is an old one.
 A copy of a whole home from before its first start has the permit. Five such copies look like a founding with two servers missing. The backup in the guide has no permit.
-If a second history is 200 blocks ahead and has published no contradicting round yet, a server with the true log takes its snapshot. That is by reading. Its archive stays, and it stops at the first such round.
+A second history that was far ahead could replace a true ledger by snapshot. That is [bug 54](bug-54-snapshot-of-a-fork.md).
 A client holds its newest round only in memory, so one that has restarted shows nothing.
 
 ## Cost

@@ -33,6 +33,7 @@ type chain struct {
 	disk       *disk
 	wal        *wal // belongs to the writer; nil until the disk has been read
 	progress   progress
+	landmarks  landmarks
 	state      sm.State // belongs to the writer
 
 	mu     sync.Mutex
@@ -45,6 +46,7 @@ type head struct {
 	loaded    bool // false until the disk has been read
 	height    int64
 	commit    *types.Commit // nil at height 0
+	time      time.Time     // the block's
 	appliedAt time.Time     // by the real clock, not Config.Now
 }
 
@@ -116,6 +118,7 @@ func (c *chain) verify(commit *types.Commit) error {
 // load restores the newest intact snapshot on disk and replays the intact blocks after it. What is
 // torn or corrupt is left for catching up to replace.
 func (c *chain) load() error {
+	c.landmarks.load(&c.cfg)
 	var from *snapshot
 	err := c.disk.load(func(body, commit []byte) (err error) {
 		if from, err = parseSnapshot(body, commit); err != nil {
@@ -204,6 +207,9 @@ func (c *chain) flush() error {
 	if err := c.progress.saveLoss(); err != nil {
 		return diskError(err)
 	}
+	if err := c.landmarks.save(c.cfg.Dir); err != nil {
+		return diskError(err)
+	}
 	if err := c.disk.flush(); err != nil {
 		return err
 	}
@@ -215,6 +221,9 @@ func (c *chain) flush() error {
 
 func (c *chain) advance(d *decidedBlock, next sm.State) {
 	c.app.Apply(Block{Height: d.block.Height, Time: d.block.Time, Statements: d.block.Txs.ToSliceOfBytes()})
+	if d.block.Time.Sub(c.state.LastBlockTime) >= minPause {
+		c.landmarks.add(landmark{d.block.Header, d.commit})
+	}
 	c.state = next
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -228,7 +237,8 @@ func (c *chain) advance(d *decidedBlock, next sm.State) {
 }
 
 func (c *chain) setHead(commit *types.Commit) {
-	c.latest = head{loaded: c.latest.loaded, height: commit.Height, commit: commit, appliedAt: time.Now()}
+	c.latest = head{loaded: c.latest.loaded, height: commit.Height, commit: commit, time: c.state.LastBlockTime,
+		appliedAt: time.Now()}
 }
 
 func (c *chain) takeSnapshot(commit *types.Commit) {

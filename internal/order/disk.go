@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -210,7 +211,10 @@ func (d *disk) replay(s *spool.Reader, accept func(record []byte) bool) (onlyTor
 }
 
 // blocksAfter answers a blocksRequest, from one segment.
-func (d *disk) blocksAfter(height int64) ([]byte, error) {
+func (d *disk) blocksAfter(height int64) ([]byte, error) { return d.readBlocks(height, math.MaxInt) }
+
+// readBlocks is blocksAfter, for no more than so many blocks.
+func (d *disk) readBlocks(height int64, most int) ([]byte, error) {
 	for _, o := range slices.Backward(d.snapshots()) {
 		if o.height > height {
 			continue
@@ -226,14 +230,15 @@ func (d *disk) blocksAfter(height int64) ([]byte, error) {
 			}
 		}
 		var b cryptobyte.Builder
-		for size := 0; ; {
+		for size := 0; most > 0; most-- {
 			record, ok := s.Next()
 			size += 3 + len(record)
 			if !ok || size > MaxReply {
-				return b.Bytes()
+				break
 			}
 			addField(&b, record)
 		}
+		return b.Bytes()
 	}
 	return nil, errNotStored
 }

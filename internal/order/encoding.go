@@ -201,6 +201,9 @@ const (
 	reportRequest   = iota // -> a report
 	blocksRequest          // -> fields: the decided blocks after height
 	snapshotRequest        // -> a field with the commit, then the body from offset on
+	landmarkRequest        // -> a landmark to compare with the block at height, or nothing
+
+	requestKinds
 )
 
 // A request is what one server sends another through Config.Request.
@@ -222,7 +225,7 @@ func (r request) bytes() []byte {
 func parseRequest(b []byte) (r request, err error) {
 	s := cryptobyte.String(b)
 	var v uint8
-	if !s.ReadUint8(&v) || v != formatVersion || !s.ReadUint8(&r.kind) || r.kind > snapshotRequest ||
+	if !s.ReadUint8(&v) || v != formatVersion || !s.ReadUint8(&r.kind) || r.kind >= requestKinds ||
 		!readHeight(&s, &r.height) || !s.ReadUint32(&r.offset) || !s.Empty() {
 		return r, errMalformed
 	}

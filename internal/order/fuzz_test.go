@@ -93,7 +93,7 @@ func TestVectors(t *testing.T) {
 
 func FuzzHandleRequest(f *testing.F) {
 	s := newSample(f)
-	for kind := range uint8(3) {
+	for kind := range uint8(requestKinds) {
 		f.Add(request{kind: kind}.bytes())
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
@@ -135,6 +135,17 @@ func FuzzDecided(f *testing.F) {
 			t.Error("accepted another block")
 		}
 		d.commit.ToVoteSet(s.log.chain.chainID, s.log.chain.validators.Copy()) // panics if the engine would
+	})
+}
+
+func FuzzLandmark(f *testing.F) {
+	s := newSample(f)
+	f.Add(s.log.chain.landmarkFor(0))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		m, err := parseLandmark(b)
+		if err == nil && s.log.chain.verify(m.commit) == nil && m.contradicts(s.log.chain.head()) {
+			t.Error("proved a second history")
+		}
 	})
 }
 

@@ -5,7 +5,7 @@
 // (engine.go), with a few more rules that keep two liars from stalling it (locks.go). What
 // surrounds them is ours, because the stock node cannot recover unaided: the mempool (pool.go), the
 // links between servers (network.go), the committed blocks (chain.go), the files (disk.go), the record
-// of our votes (wal.go, resume.go), catching up (catchup.go), and when a server that starts may sign
+// of our votes (wal.go, resume.go), catching up (catchup.go, landmarks.go), and when a server that starts may sign
 // (start.go, progress.go).
 //
 // The terms here are CometBFT's. A server is a validator, and a statement is a transaction. A
@@ -26,6 +26,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
@@ -154,6 +156,8 @@ type Log struct {
 	pool  *pool
 	halt  context.CancelCauseFunc // ends Run
 
+	landmarkLimits [servers]*rate.Limiter // on each peer's requests
+
 	mu      sync.Mutex
 	engine  *engine // nil while not taking part
 	reports [servers]peerReport
@@ -201,7 +205,11 @@ func New(cfg Config, app App) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Log{cfg: cfg, chain: c, pool: newPool(cfg.Self, app), halt: func(error) {}}, nil
+	l := &Log{cfg: cfg, chain: c, pool: newPool(cfg.Self, app), halt: func(error) {}}
+	for i := range l.landmarkLimits {
+		l.landmarkLimits[i] = rate.NewLimiter(4, 32)
+	}
+	return l, nil
 }
 
 // Run takes part in the log until ctx ends, and then returns nil. It fails at the start if the folder

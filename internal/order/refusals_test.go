@@ -183,7 +183,7 @@ func TestMalformedRequestsAndReports(t *testing.T) {
 	for name, b := range map[string][]byte{
 		"only a version":  good[:1],
 		"a later version": append([]byte{formatVersion + 1}, good[1:]...),
-		"an unknown kind": request{kind: snapshotRequest + 1}.bytes(),
+		"an unknown kind": request{kind: requestKinds}.bytes(),
 		"a huge height":   request{height: 1 << 62}.bytes(),
 		"a byte more":     append(slices.Clone(good), 0),
 	} {
