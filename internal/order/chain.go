@@ -36,6 +36,8 @@ type chain struct {
 	landmarks  landmarks
 	state      sm.State // belongs to the writer
 
+	endorsements keptEndorsements // any goroutine may change them
+
 	mu     sync.Mutex
 	latest head
 	recent []*decidedBlock // consecutive, ending at latest.height
@@ -119,6 +121,7 @@ func (c *chain) verify(commit *types.Commit) error {
 // torn or corrupt is left for catching up to replace.
 func (c *chain) load() error {
 	c.landmarks.load(&c.cfg)
+	c.endorsements.load(&c.cfg)
 	var from *snapshot
 	err := c.disk.load(func(body, commit []byte) (err error) {
 		if from, err = parseSnapshot(body, commit); err != nil {

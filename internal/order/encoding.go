@@ -168,9 +168,7 @@ func (r *report) bytes() []byte {
 	}
 	addField(&b, commitBytes(r.commit))
 	for _, o := range r.snapshots {
-		b.AddUint64(uint64(o.height))
-		b.AddUint32(o.size)
-		b.AddBytes(o.hash[:])
+		b.AddBytes(o.bytes())
 	}
 	return b.BytesOrPanic()
 }
@@ -198,10 +196,11 @@ func parseReport(b []byte) (r report, err error) {
 
 // The kinds of request.
 const (
-	reportRequest   = iota // -> a report
-	blocksRequest          // -> fields: the decided blocks after height
-	snapshotRequest        // -> a field with the commit, then the body from offset on
-	landmarkRequest        // -> a landmark to compare with the block at height, or nothing
+	reportRequest       = iota // -> a report
+	blocksRequest              // -> fields: the decided blocks after height
+	snapshotRequest            // -> a field with the commit, then the body from offset on
+	landmarkRequest            // -> a landmark to compare with the block at height, or nothing
+	endorsementsRequest        // -> the endorsements of the snapshots that the server holds
 
 	requestKinds
 )

@@ -149,6 +149,18 @@ func FuzzLandmark(f *testing.F) {
 	})
 }
 
+func FuzzEndorsements(f *testing.F) {
+	o := snapshotInfo{height: 1}
+	f.Add(endorsedBy(o, 1, 2).bytes())
+	cfg := Config{Keys: testKeys()}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		es := cfg.readEndorsements(b)
+		if slices.ContainsFunc(es, func(e endorsement) bool { return e.snapshotInfo != o || es.suffice(o) }) {
+			t.Error("forged an endorsement")
+		}
+	})
+}
+
 func FuzzSnapshot(f *testing.F) {
 	s := newSample(f)
 	f.Add(s.snapshot.body(), commitBytes(s.block.commit))

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // Five disks are lost. Two servers still hold the whole log, and all seven are running and
 // connected. Nobody lies.
 func TestTheLogComesBackFromTwoDisks(t *testing.T) {
 	t.Parallel()
-	knownbug.Mark(t, "two-disks")
+	slowtest.Mark(t)
 	c := startedCluster(t, all...)
 	c.commitUntilPruned(1, all...)
 	height := c.freeze(all...)
