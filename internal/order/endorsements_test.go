@@ -84,6 +84,7 @@ func prunedCluster(t *testing.T) (c *cluster, early int64) {
 		c.configs[i].Mark, c.configs[i].SnapshotEvery = c.dir(i+1)+".mark", 2
 	}
 	c.start(all...)
+	c.commit(all...)
 	c.commitUntilPruned(0, all...)
 	early = c.freeze(all...)
 	c.awaitEndorsements(7)
