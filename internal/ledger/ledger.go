@@ -44,7 +44,7 @@ const (
 // only read the state, and may run concurrently.
 type Ledger struct {
 	fed *federation.Federation
-	now time.Time // of the latest block; never goes back
+	now time.Time // of the latest block; only five ClockVotes set it back
 
 	// rounds is empty until the era opens. From then on only the last two rounds
 	// lack a verdict, and the first numClosed rounds have closed.
@@ -60,6 +60,7 @@ type Ledger struct {
 
 	registry
 	eraChange
+	clockState
 }
 
 // A serverState is what the ledger remembers of one server.
@@ -121,7 +122,7 @@ func (l *Ledger) factored() bool { return l.fed.Tables == federation.Factored }
 // statement must not wait behind others; limits keep urgent statements few.
 func (l *Ledger) Check(s Signed) (urgent bool, err error) {
 	switch s.Statement.(type) {
-	case Holdings, Enrol, ChangeVote, NewsroomVote, Rejoin, Cancel, RemovalVote:
+	case Holdings, Enrol, ChangeVote, NewsroomVote, Rejoin, Cancel, RemovalVote, ClockVote:
 	default:
 		urgent = true
 	}
@@ -130,12 +131,13 @@ func (l *Ledger) Check(s Signed) (urgent bool, err error) {
 
 // Apply runs one block. Statements without effect are skipped.
 func (l *Ledger) Apply(blockTime time.Time, statements []Signed) {
-	if t := time.UnixMilli(blockTime.UnixMilli()).UTC(); t.After(l.now) && !l.Frozen() {
+	if t := time.UnixMilli(blockTime.UnixMilli() - int64(l.offset)).UTC(); t.After(l.now) && !l.Frozen() {
 		l.now = t
 	}
 	l.newsroomVotes.expire(l.now)
 	l.removalVotes.expire(l.now)
 	l.changeVotes.expire(l.now)
+	l.clockVotes.expire(l.now)
 	for _, s := range statements {
 		if l.checkStatement(s) == nil {
 			s.Statement.apply(l, s.From)

@@ -14,6 +14,9 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
+// hasClockState is a flag in a snapshot's version. A ledger whose time was never in doubt keeps its bytes.
+const hasClockState = 0x80
+
 // Snapshot encodes the whole state (docs/protocol.md, "Snapshots").
 func (l *Ledger) Snapshot() []byte {
 	return coder.Append(make([]byte, 0, 64<<10+52*len(l.clients)+96*len(l.leases)), l.serialize)
@@ -34,13 +37,21 @@ func (l *Ledger) serialize(c *coder.Coder) {
 	if l.remembers {
 		v++
 	}
+	if l.clockState.inUse() {
+		v |= hasClockState
+	}
 	coder.Number(c, &v, 1)
+	withClock := v&hasClockState != 0
+	v &^= hasClockState
 	if c.Reading() {
 		l.remembers = v == version+1
 	}
 	c.Fixed(id[:])
 	c.Require((v == version || l.remembers) && id == l.fed.ID())
 	c.Time(&l.now)
+	if withClock {
+		l.clockState.serialize(c)
+	}
 	for n := 1; n <= federation.Size; n++ {
 		l.serializeServer(c, n)
 	}

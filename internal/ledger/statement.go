@@ -90,6 +90,7 @@ type NewsroomVote struct {
 var statementKinds = []Statement{
 	1: Holdings{}, Close{}, VerdictVote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, NewsroomVote{},
 	9: CommitTags{}, CommitTexts{}, Move{}, Stall{}, Opened{}, VoidVote{}, Audited{},
+	19: ClockVote{},
 	20: ChangeVote{}, SuccessionSignature{}, Rejoin{}, Cancel{}, RemovalVote{},
 }
 

@@ -38,6 +38,9 @@ func (l *Ledger) nextTerms(r *round) record.Terms {
 	}
 	newest := l.rounds[len(l.rounds)-1].terms // of the round after r
 	t := record.Terms{Deadline: l.deadline(newest.Deadline)}
+	if round == l.freshRound {
+		t.Deadline = l.deadline(time.Time{})
+	}
 	t.Capacity, t.Chance = l.sizer.next(r.verdict, r.terms, newest)
 	if r.verdict.Outcome == record.Opening {
 		t.Capacity = max(t.Capacity, l.lastCapacity)

@@ -10,14 +10,14 @@ import (
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // Nobody lies, and nobody is down. Three clocks are a year ahead for ten seconds, and are then put
 // right. That may cost time, but rounds must come again, at the latest once all seven have restarted.
 func TestRoundsComeAgainAfterThreeClocksJumpedAhead(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
-	knownbug.Mark(t, "clock-jump")
 	var ahead atomic.Int64
 	g := createCluster(t, federation.Factored) // the period is 2 s
 	g.adjust = func(_ context.Context, n int, config server.Config) server.Config {

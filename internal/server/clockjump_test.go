@@ -8,13 +8,13 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // Four clocks are a year ahead for a few seconds, and are then put right. The bulletin must go on.
 func TestTheBulletinGoesOnOnceTheClocksAreRight(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
-	knownbug.Mark(t, "clock-jump")
 	g := createCluster(t, federation.DefaultTables)
 	var ahead atomic.Int64
 	g.adjust = func(_ context.Context, n int, config server.Config) server.Config {

@@ -40,6 +40,10 @@ func Assess(s *health.Status) Report {
 	r := Report{s, []string{}}
 	r.assessSelf()
 	r.assessStuck()
+	if s.LogAheadSeconds > 0 {
+		r.advise("The log's time is %v ahead of this machine's clock. Either this clock is behind, or three others are or were ahead. Check every clock: rounds come again by themselves once five are right.",
+			time.Duration(s.LogAheadSeconds)*time.Second)
+	}
 	if s.ArchiveDamaged {
 		r.advise("Some published rounds are damaged on this disk. The server is fetching them again. Check the disk.")
 	}

@@ -53,6 +53,8 @@ type Status struct {
 	AwaitsRound    bool `json:"awaits_round,omitempty"`    // it is catching up only for a round that may not be co-signed yet
 	CrowdTooSmall  bool `json:"too_few,omitempty"`         // the newest round was aborted for too small a crowd
 
+	LogAheadSeconds int64 `json:"log_ahead_seconds,omitempty"` // of this server's clock, if that is over ledger.MaxClockLead
+
 	HTTPSProblem string `json:"https_problem,omitempty"` // why the last attempt to get a certificate failed
 
 	Era            int            `json:"era"` // how many times the federation has changed
