@@ -46,7 +46,7 @@ A client holds its newest round only in memory, so one that has restarted shows 
 - Each block costs one more synced write, and takes effect only after it is saved. This was not measured.
 - A start with one or two servers missing takes four periods more, which is two minutes by default. That includes a founding.
   One silent liar can cause that wait after a power cut. In one run at a period of 10 s the next round took 45.5 s, where two periods are promised. It is marked `late-after-power-cut`.
-  A shorter wait would keep the promise, and give the servers with the true log less time to come back.
+  A shorter wait would keep the promise, and give the servers with the true log less time to come back. See [bug 55](bug-55-late-after-power-cut.md).
 - If no server has the marked blocks, the log stays down. After a proof of two histories, the only way on is a new federation.
 - A report has a third state, and there is a new message, Head. Each pair of servers exchanges two a period. A client sends 545 bytes to a server that is behind it.
 

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -156,14 +157,27 @@ func TestASnapshotComesOnlyFromAPeerThatCompared(t *testing.T) {
 
 func TestDamagedLandmarksKeepNoServerDown(t *testing.T) {
 	t.Parallel()
+	var absent landmarks
+	if absent.load(&Config{Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}); absent.unsaved {
+		t.Error("a file that was never written counts as damaged")
+	}
 	dir := handMadeLog(t, 22, 5).cfg.Dir
 	path := filepath.Join(dir, landmarksFile)
 	b := must.Get(os.ReadFile(path))
 	for _, damaged := range [][]byte{b[:len(b)-1], append(slices.Clone(b[:len(b)-1]), ^b[len(b)-1])} {
 		must.Get(0, os.WriteFile(path, damaged, 0o600))
-		if kept := loadedLog(t, dir).chain.landmarks.kept; len(kept) != 1 {
+		if kept := loadedLog(t, dir).chain.landmarks.kept; len(kept) != 1 || kept[0].header.Height != 2 {
 			t.Errorf("%d landmarks are left of two", len(kept))
 		}
+	}
+}
+
+func TestAStoredBlockThatDoesNotParseIsNoLandmark(t *testing.T) {
+	c := newSample(t).log.chain
+	c.disk.queueBlock([]byte("junk"))
+	must.Get(0, c.disk.flush())
+	if reply := c.landmarkFor(1); reply != nil {
+		t.Errorf("got %x", reply)
 	}
 }
 

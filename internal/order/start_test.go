@@ -284,6 +284,44 @@ func TestOldDisksWaitForTheBlocksThatTheyHaveMarked(t *testing.T) {
 	c.commit(all...)
 }
 
+// Four whole machines go back, marks and all, to when two others stopped. The six then hold what a power
+// cut leaves. Only their wait lets the seventh bring the true log: see journal/bug-55-late-after-power-cut.md.
+func TestSixWithSoundMarksWaitForTheServerThatHasTheTrueLog(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	const patience = 2 * testTimeout
+	c, six := markedCluster(t, patience), all[1:]
+	c.stop(all...)
+	var rollBacks []func()
+	for s := 2; s <= 5; s++ {
+		path := c.configs[s-1].Mark
+		mark := must.Get(os.ReadFile(path))
+		rollBacks = append(rollBacks, c.backUp(s), func() { must.Get(0, os.WriteFile(path, mark, 0o600)) })
+	}
+	c.start(1, 2, 3, 4, 5)
+	for range 3 {
+		c.commit(1, 2, 3, 4, 5)
+	}
+	c.freeze(1, 2, 3, 4, 5) // so that server 1 has the last block too
+	c.stop(all...)
+	c.unlinked.Store(false)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	for i := range c.configs {
+		c.configs[i].Warm = false
+	}
+	c.start(six...)
+	c.wantNoVote(six...)
+	for _, s := range six {
+		if c.node(s).chain.progress.lost.Load() {
+			t.Errorf("server %d can tell this from a power cut", s)
+		}
+	}
+	c.start(1)
+	c.commit(all...) // the apps check that there is one history
+}
+
 func TestFiveSoundServersStartAgainLate(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()

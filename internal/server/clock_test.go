@@ -35,12 +35,11 @@ func TestStatusNamesWrongClocksAndPostsComeOutAfterThem(t *testing.T) {
 	}
 	ahead.Store(int64(365 * 24 * time.Hour))
 	g.waitUntil("status names the clocks", blamesClocks)
-	open := g.status(7).NextRound
 	ahead.Store(0)
 	g.waitUntil("status no longer names them", func() bool { return !blamesClocks() })
-	for _, n := range allServers {
-		g.waitPublished(open+1, n)
-	}
+	g.round += 2 // the open rounds are aborted
+	g.waitServing(allServers...)
+	g.waitForAllKeys()
 	source.save(1, source.build("afterwards", nil))
 	wantPosts(t, g.finishRound(), "afterwards")
 }
