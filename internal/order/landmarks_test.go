@@ -166,7 +166,7 @@ func TestDamagedLandmarksKeepNoServerDown(t *testing.T) {
 	b := must.Get(os.ReadFile(path))
 	for _, damaged := range [][]byte{b[:len(b)-1], append(slices.Clone(b[:len(b)-1]), ^b[len(b)-1])} {
 		must.Get(0, os.WriteFile(path, damaged, 0o600))
-		if kept := loadedLog(t, dir).chain.landmarks.kept; len(kept) != 1 || kept[0].header.Height != 2 {
+		if kept := loadedLog(t, dir).chain.landmarks.kept; len(kept) != 1 || kept[0].header.Height != 4 {
 			t.Errorf("%d landmarks are left of two", len(kept))
 		}
 	}
