@@ -52,7 +52,7 @@ func TestAFalseEraSnapshotIsNotHeld(t *testing.T) {
 				return conn.Send(&wire.Data{Bytes: snapshot})
 			}
 			chunk := &wire.Data{Bytes: make([]byte, snapshotChunk)}
-			for ; sent.Load() < junkSize; sent.Add(snapshotChunk) {
+			for sent.Add(snapshotChunk) <= junkSize { // counted first, since the fetch may end before Send returns
 				if err := conn.Send(chunk); err != nil {
 					return err
 				}
