@@ -21,6 +21,8 @@ We did not put the snapshot's hash into the next block. That would change what a
 
 With fewer than three sound disks, all seven must run. A missing server might hold a later block, and then going on would begin a second history.
 
+The sound disk must reach the others' marks. If it missed even the last block, that block is gone, and they wait.
+
 Suppose that five homes lose their marks too, and that the other two servers had been away. All seven are heard, and the best log is an old one, as in [bug 2](bug-02-second-history.md#what-stays-open).
 Pruning used to stop that case by accident, once the log was a few minutes old. It no longer does.
 
@@ -33,4 +35,4 @@ After every 200th block, a server makes a short request of each peer and a few s
 ## Test
 
 `TestTheLogComesBackFromTwoDisks` showed it. `TestTheLogComesBackFromOneDisk` restarts the holder too, and gives one server an old disk.
-`TestOnlyThreeEndorsementsVouchForASnapshot` has the forgeries, and `TestAnOldHolderReleasesNoMarkedServer` an old holder.
+`TestOnlyThreeEndorsementsVouchForASnapshot` has the forgeries, and `TestAnOldHolderReleasesNoMarkedServer` an old holder. `TestPostsComeOutAgainFromOneSoundDisk` has whole servers.
