@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -28,6 +29,14 @@ import (
 
 // ErrNotPublished means that the servers that answered do not have the round.
 var ErrNotPublished = errors.New("not published yet")
+
+// A NotPublishedError is an [ErrNotPublished] that says how fresh it is.
+type NotPublishedError struct {
+	Age time.Duration // zero from a server; from a mirror, how long ago a server last said so
+}
+
+func (e *NotPublishedError) Error() string { return ErrNotPublished.Error() }
+func (e *NotPublishedError) Unwrap() error { return ErrNotPublished }
 
 // ErrUnsure means that too few servers are up to date, or have time to answer, to say which round
 // is the newest, that a round does not exist, or that a post is withheld. [Reader.Round] may still
@@ -110,7 +119,7 @@ func (r *Reader) latest(caller context.Context) (*record.Round, error) {
 			defer timeout.Stop()
 		}
 		switch a := <-results; {
-		case a.err != nil && a.err != ErrNotPublished:
+		case a.err != nil && !errors.Is(a.err, ErrNotPublished):
 			failure = moreUsefulError(failure, a.err)
 		case a.err == nil && (newest.round == nil || a.round.Number > newest.round.Number):
 			newest = a
@@ -191,6 +200,7 @@ func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Rou
 	results := make(chan result, r.sources)
 	retryAt := make([]time.Time, r.sources)
 	var failure error
+	freshest := &NotPublishedError{math.MaxInt64}
 	for inFlight, missing := 0, 0; (inFlight > 0 || len(queue) > 0) && !r.forked.Load(); {
 		if len(queue) > 0 && inFlight < maxInFlight {
 			source, pause := queue[0], max(0, time.Until(retryAt[queue[0]]))
@@ -207,7 +217,7 @@ func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Rou
 		select {
 		case <-ctx.Done():
 			if missing > r.maxFaulty && ctx.Err() == context.DeadlineExceeded {
-				return nil, fmt.Errorf("round %d is %w, say the servers that answered: %w", req.number, ErrNotPublished, ctx.Err())
+				return nil, fmt.Errorf("round %d is %w, say the servers that answered: %w", req.number, freshest, ctx.Err())
 			}
 			return nil, ctx.Err()
 		case <-time.After(hedgeDelay):
@@ -220,17 +230,18 @@ func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Rou
 				return r.fillTexts(caller, a, req.wait)
 			case req.wait:
 				queue = append(queue, a.source)
-				if a.err != ErrNotPublished {
+				if !errors.Is(a.err, ErrNotPublished) {
 					r.refreshAddresses(caller, a.source)
 				}
-			case a.err != ErrNotPublished:
+			case !errors.Is(a.err, ErrNotPublished):
 				failure = moreUsefulError(failure, a.err)
 			default:
-				missing++
+				absent, _ := errors.AsType[*NotPublishedError](a.err)
+				missing, freshest.Age = missing+1, min(freshest.Age, absent.Age)
 			}
 		}
 		if missing >= r.sources-r.maxFaulty || missing > r.maxFaulty && inFlight+len(queue) == 0 {
-			return nil, fmt.Errorf("round %d is %w", req.number, ErrNotPublished)
+			return nil, fmt.Errorf("round %d is %w", req.number, freshest)
 		}
 	}
 	return nil, failure

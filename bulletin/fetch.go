@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"github.com/lanternwall/lanternwall/record"
@@ -29,7 +30,7 @@ func (req request) path() string {
 	return fmt.Sprintf("/api/v1/rounds/%d.bin", req.number)
 }
 
-// A result has a verified round, or an error: ErrNotPublished itself if the server says that it
+// A result has a verified round, or an error: a *NotPublishedError if the server says that it
 // does not have the round.
 type result struct {
 	source int
@@ -56,7 +57,7 @@ func (r *Reader) query(ctx context.Context, source int, req request) result {
 			return r.query(ctx, source, req)
 		}
 	}
-	if err != nil && err != ErrNotPublished {
+	if err != nil && !errors.Is(err, ErrNotPublished) {
 		if r.OnError != nil && ctx.Err() == nil {
 			r.OnError(base, err)
 		}
@@ -124,7 +125,12 @@ func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, 
 	io.CopyN(io.Discard, response.Body, maxHeaders) // so that the connection can be used again
 	switch response.StatusCode {
 	case http.StatusNotFound:
-		return nil, 0, ErrNotPublished
+		// One named source is believed, so its 404 must be a bulletin's, and not that of a wrong address.
+		seconds, err := strconv.ParseUint(response.Header.Get("Lanternwall-Age"), 10, 16)
+		if err != nil && r.maxFaulty == 0 {
+			return nil, 0, errors.New("answered with HTTP status 404: no bulletin is at that address")
+		}
+		return nil, 0, &NotPublishedError{time.Duration(seconds) * time.Second}
 	case http.StatusServiceUnavailable:
 		return nil, 0, unsureError{errors.New("answered with HTTP status 503: it is busy, or not sure that it is up to date")}
 	case http.StatusGone:

@@ -11,6 +11,7 @@ Both sides were put in lower case. But Σ has two small forms, and so has I.
 ## Fix
 
 Each letter is put in upper case, and then in lower case.
+A tester of the clients later found the same fault in the search on a source's own page. That now compares in upper case.
 
 ## Cost
 
@@ -18,4 +19,4 @@ A search no longer tells ı from i. The time of a search was not measured. Forms
 
 ## Test
 
-`TestASearchFindsAWordInAnyCase`.
+`TestASearchFindsAWordInAnyCase`, and a line in [the page's test in a browser](../internal/ui/page/browser_test.go).

@@ -98,7 +98,7 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 	}
 	connlimit.LimitUnsent(listener)
 	site := m.Site
-	site.UpToDate = m.upToDate
+	site = m.withFreshness(site)
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		web.Serve(running, listener, web.Handler(reader.Federation, m.archive, site))
@@ -136,13 +136,12 @@ func (m *Mirror) copyRounds(ctx context.Context, reader *bulletin.Reader, log *s
 // reportProgress logs how many rounds are left to copy, and returns after logging that none is.
 func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, log *slog.Logger) {
 	for ctx.Err() == nil {
-		asked := time.Now()
 		latest, err := reader.Latest(ctx)
 		switch have := m.archive.NextRound(); {
 		case err != nil:
 			wait.Sleep(ctx, retryInterval)
 		case have > latest.Number:
-			m.wasComplete(asked)
+			m.askForRound(ctx, reader, have)
 			log.Info("the mirror has every round, and will copy new ones as they come", "rounds", have)
 			return
 		default:
@@ -156,14 +155,11 @@ func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, lo
 // A source that has not answered by the time of the next question counts as down.
 func (m *Mirror) watchForLaterRounds(ctx context.Context, reader *bulletin.Reader) {
 	for pause := retryInterval; wait.Sleep(ctx, pause); {
-		asked, next := time.Now(), m.archive.NextRound()
-		attempt, cancel := context.WithTimeout(ctx, askInterval)
-		_, err := reader.Round(attempt, next)
-		cancel()
+		next := m.archive.NextRound()
+		err := m.askForRound(ctx, reader, next)
 		switch pause = retryInterval; {
 		case errors.Is(err, bulletin.ErrNotPublished):
-			m.wasComplete(asked)
-			pause = time.Until(asked.Add(askInterval))
+			pause = max(pause, askInterval-m.age())
 		case err == nil:
 			m.archive.Wait(ctx, next) // which fails only when ctx ends
 			if m.upToDate() {         // or it would fetch every round twice while it catches up
@@ -173,20 +169,33 @@ func (m *Mirror) watchForLaterRounds(ctx context.Context, reader *bulletin.Reade
 	}
 }
 
-// wasComplete notes that the mirror had every round at a time, unless it knows of a later time.
-func (m *Mirror) wasComplete(at time.Time) {
+// askForRound asks for the first round that the mirror lacks. If there is none, it notes when that was
+// so. Another mirror's word is only as fresh as its own source's, or two could vouch for each other for good.
+func (m *Mirror) askForRound(ctx context.Context, reader *bulletin.Reader, next uint64) error {
+	asked := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, askInterval)
+	defer cancel()
+	_, err := reader.Round(ctx, next)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if at.After(m.complete) {
-		m.complete = at
+	if absent, ok := errors.AsType[*bulletin.NotPublishedError](err); ok && asked.Add(-absent.Age).After(m.complete) {
+		m.complete = asked.Add(-absent.Age)
 	}
+	return err
 }
 
-func (m *Mirror) upToDate() bool {
+func (m *Mirror) age() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return time.Since(m.complete) < answerLife
+	return time.Since(m.complete)
 }
+
+func (m *Mirror) withFreshness(site web.Options) web.Options {
+	site.UpToDate, site.Age = m.upToDate, m.age
+	return site
+}
+
+func (m *Mirror) upToDate() bool { return m.age() < answerLife }
 
 // store writes the file of a new era before any of that era's rounds, which could not be
 // read back without the file.

@@ -164,6 +164,7 @@ func TestInABrowser(t *testing.T) {
 	until(`document.querySelectorAll("#rounds li").length == 4 && $("#mine").hidden`)
 	write("#search", "LEASE cafe")
 	until(`document.querySelectorAll("#rounds li").length == 1 && $("#found").textContent == "Posts found: 1"`)
+	must(`foldCase("Kırıkkale") == foldCase("KIRIKKALE") && foldCase("ΟΔΟΣΤΡΩΜΑ").includes(foldCase("ΟΔΟΣ"))`)
 
 	// Each translation says that it is unchecked, lasts through a reload, and stores nothing.
 	must(`$("#unchecked").hidden`)

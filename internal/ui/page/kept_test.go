@@ -57,6 +57,19 @@ func TestTheTerminalAsksAboutEachKeptPost(t *testing.T) {
 		t.Errorf("a command that waits for a kept post says %q, and ends with %v", said, err)
 	}
 
+	asked := 0
+	err = Review(soon, dir, func(_, _ string) (Decision, error) {
+		if asked++; asked == 3 {
+			return Keep, io.ErrClosedPipe
+		}
+		return []Decision{SendAgain, Erase}[asked-1], nil
+	}, func(string) {})
+	var untouched view.State
+	check(t, c.call("GET", "state", "", &untouched))
+	if err != io.ErrClosedPipe || len(untouched.Posts) != 3 || slices.ContainsFunc(untouched.Posts, func(p view.Post) bool { return !p.Hold.Kept() }) {
+		t.Fatalf("an owner who breaks off gets %v, and the posts are %+v", err, untouched.Posts)
+	}
+
 	// Without a network no post ends, so each command is stopped once it has said enough.
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()

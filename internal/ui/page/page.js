@@ -138,7 +138,7 @@ function showPosts() {
 
 // The bulletin. It is searched here, so the client never learns the search terms.
 
-const foldCase = (text) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
+const foldCase = (text) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase().toUpperCase(); // Σ and I each have two small forms
 
 function showRounds() {
   const words = foldCase($("#search").value).split(/\s+/).filter(Boolean), sections = [];

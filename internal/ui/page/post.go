@@ -119,8 +119,8 @@ const (
 	Erase
 )
 
-// Review asks about each post that the client in dir keeps for its owner's word. It then follows
-// the posts that were sent again or erased, until each has ended.
+// Review asks about each post that the client in dir keeps for its owner's word. It acts only
+// once it has every answer, and then follows the posts that were sent again or erased, until each has ended.
 func Review(ctx context.Context, dir string, ask func(text, why string) (Decision, error), progress func(string)) error {
 	c, err := connect(ctx, dir)
 	if err != nil {
@@ -135,15 +135,18 @@ func Review(ctx context.Context, dir string, ask func(text, why string) (Decisio
 	if len(kept) == 0 {
 		progress("no post is being kept")
 	}
-	var decided []view.Post
-	for _, p := range kept {
-		decision, err := ask(p.Text, holdTexts[p.Hold])
-		if err != nil {
+	decisions := make([]Decision, len(kept))
+	for i, p := range kept {
+		if decisions[i], err = ask(p.Text, holdTexts[p.Hold]); err != nil {
 			return err
-		} else if decision == Keep {
+		}
+	}
+	var decided []view.Post
+	for i, p := range kept {
+		if decisions[i] == Keep {
 			continue
 		}
-		target := map[Decision]string{SendAgain: "again", Erase: "cancel"}[decision]
+		target := map[Decision]string{SendAgain: "again", Erase: "cancel"}[decisions[i]]
 		if err := c.call(http.MethodPost, target, p.ID, new(view.Reply)); err != nil {
 			return err
 		}

@@ -154,11 +154,11 @@ func roundJSON(r *record.Round) ([]byte, error) {
 func textJSON(text string) []byte { return sanitize.JSON(must.Get(json.Marshal(text))) }
 
 // federationFile answers from one copy of the file, which is made again when the federation changes.
-func (s *site) federationFile() func(*http.Request) (response, error) {
+func (s *site) federationFile() func(http.Header, *http.Request) (response, error) {
 	var mu sync.Mutex
 	var of *federation.Federation
 	var file content
-	return func(*http.Request) (response, error) {
+	return func(http.Header, *http.Request) (response, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		if now := s.fed(); now != of {

@@ -9,7 +9,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net/http"
+	"strconv"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -63,6 +65,18 @@ type Options struct {
 	// UpToDate, if set, reports whether the archive is known to have every published round. While it
 	// is not, the site calls nothing the newest and no round unpublished, and answers 503 instead.
 	UpToDate func() bool
+	// Age, if set, says how long ago that was last known first-hand. A mirror has it from others.
+	Age func() time.Duration
+}
+
+// ageHeader tells "not published yet" from any other 404, and has [Options.Age] in seconds.
+const ageHeader = "Lanternwall-Age"
+
+func (o Options) age() time.Duration {
+	if o.Age == nil {
+		return 0
+	}
+	return o.Age()
 }
 
 // checkUpToDate must be called before the archive is read, since the archive may catch up in between.
@@ -170,7 +184,7 @@ func (s *site) routeGroup(
 ) func(pattern string, e endpoint) {
 	var turns queue
 	var pool bodyPool
-	work := func(r *http.Request, e endpoint) (response, error) {
+	work := func(header http.Header, r *http.Request, e endpoint) (response, error) {
 		err := s.longPoll(r)
 		waiting, cancel := context.WithTimeout(r.Context(), maxQueueWait)
 		defer cancel()
@@ -180,12 +194,13 @@ func (s *site) routeGroup(
 		}
 		defer leave()
 		var rep reply
-		behind := s.checkUpToDate()
+		behind, age := s.checkUpToDate(), s.age()
 		if err == nil {
 			rep, err = e(r)
 		}
 		if errors.Is(err, archive.ErrNotFound) {
 			err = cmp.Or(behind, err)
+			header.Set(ageHeader, strconv.Itoa(int(math.Ceil(age.Seconds()))))
 		}
 		status := http.StatusOK
 		if err != nil {
@@ -199,12 +214,12 @@ func (s *site) routeGroup(
 		return response{status, rep.contentType, rep.cache, heldContent(held)}, held.dropped.Err()
 	}
 	return func(pattern string, e endpoint) {
-		s.route(mux, pattern, func(r *http.Request) (response, error) { return work(r, e) })
+		s.route(mux, pattern, func(header http.Header, r *http.Request) (response, error) { return work(header, r, e) })
 	}
 }
 
 // route adds a route to mux. If respond fails, the reader is told that the server is busy.
-func (s *site) route(mux *http.ServeMux, pattern string, respond func(*http.Request) (response, error)) {
+func (s *site) route(mux *http.ServeMux, pattern string, respond func(http.Header, *http.Request) (response, error)) {
 	mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		setSecurityHeaders(w.Header())
 		if !s.AllowIndexing {
@@ -213,7 +228,7 @@ func (s *site) route(mux *http.ServeMux, pattern string, respond func(*http.Requ
 		w.Header().Set("Cache-Control", cacheNever)
 		if len(r.URL.Path)+len(r.URL.RawQuery) > maxURL {
 			http.Error(w, http.StatusText(http.StatusRequestURITooLong), http.StatusRequestURITooLong)
-		} else if res, err := respond(r); err != nil {
+		} else if res, err := respond(w.Header(), r); err != nil {
 			http.Error(w, localeFor(r).Say(errBusy.Message), errBusy.Status)
 		} else {
 			res.send(w, r)
