@@ -44,3 +44,8 @@ Censors beside a third server can still keep out a quarter of the crowd in each 
 
 `TestThreeFailingDisksDoNotThinAPublishedRound` has real servers. `TestAServerVotesCloseOnlyIfFiveVouch`, `TestAServerThatTurnedClientsAwayDoesNotVouch`, `TestAStarvedServerDoesNotVouch` and `TestTheLeastCrowd` have one.
 The simulation has `TestARoundThatOnlyFourCouldTakeIsNotOpened`, `TestARoundIsNotOpenedWhenThreeServersLoseTheirClients` and `TestAFallenCrowdIsNotOpenedAndRoundsComeAgain`. In its schedules, liars now lie in their Vouches.
+
+With real processes, *keyless* now aborts its round as stalled, and so does a crash loop of three servers. The next round has everyone in both.
+A crowd that fell from 120 to 60 had two rounds aborted, which with an earlier one made three, and then had rounds again. Convicting 80 members of 200 aborted nothing.
+That run shared four cores with *succession*, and both were starved for a while. It published a round with 92 of 120 clients, which is within the quarter.
+*succession* failed then, with two rounds below the minimum crowd, and passed with the cores to itself.

@@ -69,7 +69,7 @@ func Assess(s *health.Status) Report {
 		r.advise("No newsroom can invite sources yet. Five operators must run `lanternwall vote quota CARD NUMBER`.")
 	}
 	if r.CrowdTooSmall {
-		r.advise("Round %d was aborted because too few took part, and no post comes out until more do. If the clients can reach the servers, ask the newsrooms for more members.",
+		r.advise("Round %d was aborted because too few took part, or far fewer than before. If this lasts and the clients can reach the servers, ask the newsrooms for more members.",
 			s.NextRound-1)
 	}
 	return r
