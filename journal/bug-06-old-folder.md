@@ -21,7 +21,7 @@ The client then [keeps](bug-13-voided-post.md) every waiting post, tells its own
 Two copies that run at once make two headers for one round. The one that is refused goes round the servers anyway, and sees from the hash that the other got in.
 
 The admission belongs to the key, so it outlasts an expired number and a change of era.
-Servers that are upgraded replay older blocks from different snapshots, and must still reach one state. So nothing is remembered until a round is [audited](bug-11-bisection.md), which no round was before the upgrade.
+Servers that are upgraded replay older blocks from different snapshots, and must still reach one state. So nothing is remembered until [audits count](bug-80-planted-audit.md), which they never did before the upgrade.
 
 ## Cost
 

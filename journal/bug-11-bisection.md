@@ -17,9 +17,7 @@ Such a round waits for five honest servers. Five operators can void it.
 Counting the hashes of the tags would have needed no new statement. But whole tables have no such hashes, and blocks in an old log would have been replayed under a new rule.
 No honest server put Audited in an old log, so such a log replays exactly as before. The earlier blocks of the ledger's test vectors kept their hashes.
 
-One case is open, as `planted-audit`. Two liars can put Audited in an old block, and the old program skips it. A server that replays that block counts it, and one that starts from a later snapshot does not.
-If that round is still undecided at the upgrade, the liars can then have it audited on one ledger and given up on the other. Witnessing keeps the smaller side's shares back, but its servers must be rebuilt.
-No count of separate statements can avoid this. One statement with five signatures would, and that was not built.
+Two liars could still put Audited in an old block. That is [bug 80](bug-80-planted-audit.md).
 
 Whole tables needed more. Their fragments are in memory only, so after a power cut an audited round could never have come out.
 They now open the ciphertext sum as a step of its own, and sync it before Audited. A server that lacks it fetches it by its hash.

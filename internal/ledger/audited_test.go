@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -42,8 +41,9 @@ func TestARoundIsAuditedByFiveEqualHashes(t *testing.T) {
 	for _, round := range []uint64{1, 3, 9} { // decided, open and unknown
 		w.refuses(errNoEffect, Audited{round, audited.Hash}, 1)
 	}
-	w.submit(Audited{2, [32]byte{2}}, 1)
-	w.submit(audited, 2, 3, 4, 5)
+	w.Apply(w.clock, slices.Concat(from(Audited{2, [32]byte{2}}, 1), from(audited, 2, 3)))
+	w.submit(audited, 4)
+	w.submit(audited, 5)
 	w.refuses(errNoEffect, audited, 1)
 	w.refuses(errNoEffect, VoidVote{2}, 1)
 	if w.round(2).Audited() {
@@ -81,6 +81,7 @@ func TestASnapshotLeavesOutAnEmptyListOfAudits(t *testing.T) {
 	w := decidedLedger(t)
 	w.submit(VoidVote{2}, 1)
 	w.submit(Close{3}, five...)
+	w.beginRemembering() // so that one Audited counts
 	without := w.Snapshot()
 	w.submit(Audited{3, audited.Hash}, 1)
 	with := w.Snapshot()
@@ -133,11 +134,13 @@ func TestTrapAFactsHashCoversAllOfTheFact(t *testing.T) {
 // blocks. At the upgrade one server starts from a snapshot that such a program took after the block.
 // Another had stopped a little sooner, and so applies the block with this program.
 func TestStatementsPlantedBeforeAnUpgradeDoNotSplitTheLedger(t *testing.T) {
-	knownbug.Mark(t, "planted-audit")
 	w := closedLedgerOf(t, factored)
 	ahead, behind := must.Get(Restore(w.fed.Federation, w.Snapshot())), w.Ledger
 	ahead.Apply(w.clock, nil)
-	behind.Apply(w.clock, from(audited, 6, 7))
+	behind.Apply(w.clock, from(audited, 6, 7, 7))
+	if !bytes.Equal(ahead.Snapshot(), behind.Snapshot()) {
+		t.Error("the planted statements have left a trace")
+	}
 	for _, l := range []*Ledger{ahead, behind} {
 		l.Apply(w.clock, from(audited, 1, 2, 3))
 		l.Apply(w.clock, from(GiveUp{2}, 3, 4, 5, 6, 7))

@@ -27,15 +27,14 @@ func (l *Ledger) noteAdmission(round uint64, m receipt.SubmissionID) {
 	}
 }
 
-// rememberFrom notes the admissions to an audited round and to later ones, and has all admissions
-// noted from now on. Upgraded servers replay an older program's blocks from different snapshots, so
-// those blocks must leave no more trace now than they did then. A liar can have put any statement in
-// them, but not five Audited. And no post comes out of a round before it is audited.
-func (l *Ledger) rememberFrom(audited uint64) {
+// beginRemembering notes the admissions to the undecided rounds, and has all admissions noted from
+// now on. An older program's blocks must leave no more trace now than they did then, so this waits
+// for [Ledger.CountsAudits]. No post comes out of a round before it is audited.
+func (l *Ledger) beginRemembering() {
 	l.remembers = true
-	for i, r := range l.rounds[audited-l.firstRound:] {
-		for _, m := range slices.Concat(slices.Concat(r.buckets...), r.newlyAdmitted) {
-			l.noteAdmission(audited+uint64(i), m)
+	for i := l.numDecided(); i < len(l.rounds); i++ {
+		for _, m := range slices.Concat(slices.Concat(l.rounds[i].buckets...), l.rounds[i].newlyAdmitted) {
+			l.noteAdmission(l.firstRound+uint64(i), m)
 		}
 	}
 }

@@ -138,6 +138,7 @@ func (l *Ledger) Apply(blockTime time.Time, statements []Signed) {
 	l.removalVotes.expire(l.now)
 	l.changeVotes.expire(l.now)
 	l.clockVotes.expire(l.now)
+	l.beginCountingAudits(statements)
 	for _, s := range statements {
 		if l.checkStatement(s) == nil {
 			s.Statement.apply(l, s.From)

@@ -47,7 +47,7 @@ type registry struct {
 	clients   []client // everyone who has ever enrolled
 	removals  []carriedRemoval
 	numberPool
-	remembers bool // each member's last admission; false until a round is audited
+	remembers bool // each member's last admission; false until audits count
 
 	// The values of these maps are indexes into newsrooms and clients.
 	newsroomByKey      map[[32]byte]uint32

@@ -108,6 +108,7 @@ func (mgr *Manager) endRoundsBefore(floor uint64) {
 func (mgr *Manager) BlockApplied(statements []ledger.Signed) {
 	mgr.h.Locked(func() {
 		mgr.h.lastBlock = mgr.h.Now()
+		mgr.h.blocks++
 		for _, statement := range statements {
 			switch e := statement.Statement.(type) {
 			case ledger.VerdictVote:

@@ -68,8 +68,29 @@ func (r *Round) SubmitAudit(result []byte) (err error) {
 		}
 	}
 	r.auditResult, r.auditResultHash = result, sha256.Sum256(result)
-	r.Submit(ledger.Audited{Round: r.Number, Hash: r.auditResultHash})
+	statement := ledger.Audited{Round: r.Number, Hash: r.auditResultHash}
+	counted := r.countsAudits()
+	r.Submit(statement)
+	if !counted {
+		r.Spawn(func() { r.repeatAudit(statement) })
+	}
 	return nil
+}
+
+// repeatAudit submits a federation's first Audited again after each block, until three meet in one.
+func (r *Round) repeatAudit(statement ledger.Audited) {
+	for counted := false; !counted; r.Submit(statement) {
+		last := r.blocks
+		if r.Until(r.Unaudited, &r.hostChanged, func() bool { return r.blocks != last || r.countsAudits() }) != nil {
+			return
+		}
+		counted = r.countsAudits()
+	}
+}
+
+func (h *Host) countsAudits() (counts bool) {
+	h.Log.View(func(l *ledger.Ledger) { counts = l.CountsAudits() })
+	return counts
 }
 
 // AwaitAudit returns the result that five servers have submitted: from this server's audit, from

@@ -53,7 +53,8 @@ func Open(path string, fed *federation.Federation, self int, logger *slog.Logger
 	var err error
 	d.unlock, err = durable.Lock(path)
 	if errors.Is(err, durable.ErrLocked) {
-		return nil, fmt.Errorf("cannot use %s (%w): stop the other server or mirror, or let `lanternwall withhold` finish", path, err)
+		return nil, fmt.Errorf("cannot use %s (%w): if that is `lanternwall withhold`, let it finish; "+
+			"if it is a server or a mirror, stop it first", path, err)
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot lock the data folder (%w): check the disk and its permissions", err)
 	}
