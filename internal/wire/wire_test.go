@@ -194,7 +194,7 @@ func TestKeysArePinnedBothWays(t *testing.T) {
 func TestAnotherVersionIsRefused(t *testing.T) {
 	_, serverKey := newKey()
 	clientPublic, clientKey := newKey()
-	for _, offered := range [][]string{{"lanternwall/2"}, {"lanternwall/1"}, {"lanternwall/3"}, {"lanternwall/3", "lanternwall/1"}, nil} {
+	for _, offered := range [][]string{{"lanternwall/3"}, {"lanternwall/1"}, {"lanternwall/2"}, {"lanternwall/2", "lanternwall/1"}, nil} {
 		config, _ := PinnedTLS(clientKey, nil, protocol)
 		config.NextProtos, config.VerifyConnection = offered, nil // so only the server can refuse
 		c, err := tls.Dial("tcp", echo(t, serverKey, clientPublic), config)
@@ -203,7 +203,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 			_, err = Read(c, MaxControlMessage)
 			c.Close()
 		}
-		if want := slices.Contains(offered, "lanternwall/2"); (err == nil) != want {
+		if want := slices.Contains(offered, "lanternwall/3"); (err == nil) != want {
 			t.Errorf("offering %q: %v", offered, err)
 		}
 	}
