@@ -219,7 +219,7 @@ func TestOnlyTheServerItselfCanSayThatItRunsAnotherVersion(t *testing.T) {
 		want   bool
 	}{
 		"the first version":      {key, []Protocol{"lanternwall/1"}, protocol, true},
-		"a later version":        {key, []Protocol{"lanternwall/3", "lanternwall/1"}, protocol, true},
+		"a later version":        {key, []Protocol{"lanternwall/4", "lanternwall/1"}, protocol, true},
 		"in a later era":         {key, []Protocol{"lanternwall/1 era 2"}, PeerProtocol(2), true},
 		"this version":           {key, withFallbacks(protocol), protocol, false},
 		"another era":            {key, withFallbacks(PeerProtocol(1)), PeerProtocol(2), false},
