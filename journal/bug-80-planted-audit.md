@@ -25,4 +25,4 @@ A federation's first audited round can take a few more blocks. That was not meas
 
 ## Test
 
-`TestStatementsPlantedBeforeAnUpgradeDoNotSplitTheLedger`. Every schedule of the simulation goes through such a first audit.
+`TestStatementsPlantedBeforeAnUpgradeDoNotSplitTheLedger` and `TestOnlyThreeAuditsInOneBlockBeginTheCount`. Every schedule of the simulation goes through such a first audit.

@@ -55,11 +55,11 @@ func (l *Ledger) CountsAudits() bool { return l.remembers }
 func (l *Ledger) beginCountingAudits(statements []Signed) {
 	var auditors serverSet
 	for _, s := range statements {
-		if _, is := s.Statement.(Audited); is && !l.CountsAudits() && l.checkStatement(s) == nil {
+		if _, is := s.Statement.(Audited); is && l.checkStatement(s) == nil {
 			auditors |= setOf(s.From)
 		}
 	}
-	if bits.OnesCount8(uint8(auditors)) > federation.Faulty {
+	if bits.OnesCount8(uint8(auditors)) > federation.Faulty { // doing so again changes nothing
 		l.beginRemembering()
 	}
 }

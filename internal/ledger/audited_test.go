@@ -149,3 +149,20 @@ func TestStatementsPlantedBeforeAnUpgradeDoNotSplitTheLedger(t *testing.T) {
 		t.Error("one server has given the round up, and the other never will")
 	}
 }
+
+// Only an Audited that an honest server could have made shows that a block is not an older program's.
+func TestOnlyThreeAuditsInOneBlockBeginTheCount(t *testing.T) {
+	w := closedLedgerOf(t, factored)
+	w.Apply(w.clock, slices.Concat(from(audited, 6, 7), from(Close{3}, 1), from(Audited{9, audited.Hash}, 2)))
+	w.submit(audited, 1, 2)
+	if w.CountsAudits() {
+		t.Fatal("audits count too soon")
+	}
+	w.submit(audited, 1, 2, 3)
+	if w.submit(audited, 4); !w.CountsAudits() || w.round(2).Audited() {
+		t.Fatal("audits do not count, or the earlier ones do")
+	}
+	if w.submit(audited, 5); !w.round(2).Audited() {
+		t.Error("five are not enough")
+	}
+}

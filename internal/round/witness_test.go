@@ -204,3 +204,27 @@ func TestAFeedThatIsNotReadIsHungUpOnOnceItIsReplaced(t *testing.T) {
 		}
 	})
 }
+
+func TestTheFirstAuditIsSubmittedAfterEachBlockUntilItCounts(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		own := ledger.Audited{Round: number, Hash: sha256.Sum256(nil)}
+		want := func(times int) {
+			s.T.Helper()
+			s.quiesce()
+			s.Do(func() {
+				others := func(e ledger.Statement) bool { _, is := e.(ledger.Audited); return !is }
+				if got := slices.DeleteFunc(slices.Clone(s.Submitted), others); len(got) != times {
+					s.T.Errorf("it has submitted its audit %d times, and not %d", len(got), times)
+				}
+			})
+		}
+		s.close()
+		s.round.Locked(func() { s.round.SubmitAudit(nil) })
+		want(1)
+		s.log(own, 1, 2)
+		want(2)
+		s.log(own, 2, 3, 4)
+		s.log(nil)
+		want(3)
+	})
+}
