@@ -81,10 +81,13 @@ func (r *Round) SubmitAudit(result []byte) (err error) {
 func (r *Round) repeatAudit(statement ledger.Audited) {
 	for counted := false; !counted; r.Submit(statement) {
 		last := r.blocks
-		if r.Until(r.Unaudited, &r.hostChanged, func() bool { return r.blocks != last || r.countsAudits() }) != nil {
+		err := r.Until(r.Unaudited, &r.hostChanged, func() bool {
+			counted = r.countsAudits()
+			return counted || r.blocks != last
+		})
+		if err != nil {
 			return
 		}
-		counted = r.countsAudits()
 	}
 }
 
