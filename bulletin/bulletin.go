@@ -46,6 +46,7 @@ var ErrUnsure = errors.New("cannot be sure which rounds are out")
 const (
 	hedgeDelay     = 250 * time.Millisecond // before the next server is asked as well
 	retryDelay     = 500 * time.Millisecond // least time between two requests to a failing server
+	reaskDelay     = 15 * time.Second       // likewise, for a call that ends once every server has replied
 	longPollWait   = 10 * time.Second       // how long a server is asked to hold a request
 	requestTimeout = 30 * time.Second       // for a reply to begin
 	dripTimeout    = 12 * time.Minute       // for the newest round of the last servers, if they keep sending
@@ -112,15 +113,17 @@ func (r *Reader) latest(caller context.Context) (*record.Round, error) {
 	var failure error
 	var slowest time.Duration
 	var timeout *time.Timer
-	answered := 0
-	for replied := 0; replied < r.sources && answered < r.sources-r.maxFaulty; replied++ {
+	answered, replied := 0, map[int]bool{}
+	for len(replied) < r.sources && answered < r.sources-r.maxFaulty {
 		if answered > r.maxFaulty && timeout == nil {
 			timeout = time.AfterFunc(dripTimeout+r.lineTime(slowest), cancel)
 			defer timeout.Stop()
 		}
-		switch a := <-results; {
+		a := <-results
+		switch replied[a.source] = true; {
 		case a.err != nil && !errors.Is(a.err, ErrNotPublished):
 			failure = moreUsefulError(failure, a.err)
+			go r.queryAfter(ctx, reaskDelay, a.source, request{latest: true}, results)
 		case a.err == nil && (newest.round == nil || a.round.Number > newest.round.Number):
 			newest = a
 			r.preferred.Store(int32(a.source))
@@ -183,7 +186,8 @@ func (r *Reader) Follow(ctx context.Context, from uint64) iter.Seq2[*record.Roun
 }
 
 // hedgedRequest asks one server after another for a round, moving on when one fails or
-// is slow, and returns the first that verifies.
+// is slow, and returns the first that verifies. A liar may never end its reply, so the others
+// are asked again meanwhile.
 func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Round, error) {
 	ctx, cancel := context.WithCancel(caller)
 	defer cancel()
@@ -201,35 +205,32 @@ func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Rou
 	retryAt := make([]time.Time, r.sources)
 	var failure error
 	freshest := &NotPublishedError{math.MaxInt64}
-	for inFlight, missing := 0, 0; (inFlight > 0 || len(queue) > 0) && !r.forked.Load(); {
+	replied, missing := map[int]bool{}, map[int]bool{} // empty for a caller who waits
+	for inFlight := 0; len(replied) < r.sources && !r.forked.Load(); {
 		if len(queue) > 0 && inFlight < maxInFlight {
 			source, pause := queue[0], max(0, time.Until(retryAt[queue[0]]))
 			queue, inFlight = queue[1:], inFlight+1
 			retryAt[source] = time.Now().Add(pause + retryDelay + rand.N(retryDelay/2))
-			go func() {
-				select {
-				case <-time.After(pause):
-					results <- r.query(ctx, source, req)
-				case <-ctx.Done():
-				}
-			}()
+			go r.queryAfter(ctx, pause, source, req, results)
 		}
 		select {
 		case <-ctx.Done():
-			if missing > r.maxFaulty && ctx.Err() == context.DeadlineExceeded {
+			if len(missing) > r.maxFaulty && ctx.Err() == context.DeadlineExceeded {
 				return nil, fmt.Errorf("round %d is %w, say the servers that answered: %w", req.number, freshest, ctx.Err())
 			}
 			return nil, ctx.Err()
 		case <-time.After(hedgeDelay):
 		case a := <-results:
-			inFlight--
+			queue, inFlight = append(queue, a.source), inFlight-1
+			if !req.wait {
+				replied[a.source], retryAt[a.source] = true, time.Now().Add(reaskDelay)
+			}
 			switch {
 			case a.err == nil:
 				r.preferred.Store(int32(a.source))
 				cancel()
 				return r.fillTexts(caller, a, req.wait)
 			case req.wait:
-				queue = append(queue, a.source)
 				if !errors.Is(a.err, ErrNotPublished) {
 					r.refreshAddresses(caller, a.source)
 				}
@@ -237,10 +238,10 @@ func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Rou
 				failure = moreUsefulError(failure, a.err)
 			default:
 				absent, _ := errors.AsType[*NotPublishedError](a.err)
-				missing, freshest.Age = missing+1, min(freshest.Age, absent.Age)
+				missing[a.source], freshest.Age = true, min(freshest.Age, absent.Age)
 			}
 		}
-		if missing >= r.sources-r.maxFaulty || missing > r.maxFaulty && inFlight+len(queue) == 0 {
+		if len(missing) >= r.sources-r.maxFaulty || len(missing) > r.maxFaulty && len(replied) == r.sources {
 			return nil, fmt.Errorf("round %d is %w", req.number, freshest)
 		}
 	}

@@ -66,6 +66,15 @@ func (r *Reader) query(ctx context.Context, source int, req request) result {
 	return result{source, round, err, took}
 }
 
+// queryAfter sends the result of a query that begins after a pause, unless ctx ends first.
+func (r *Reader) queryAfter(ctx context.Context, pause time.Duration, source int, req request, results chan<- result) {
+	select {
+	case <-time.After(pause):
+		results <- r.query(ctx, source, req)
+	case <-ctx.Done():
+	}
+}
+
 func (r *Reader) verify(b []byte, req request) (*record.Round, error) {
 	round, err := record.ParseRound(b)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 // A slow line adds to it.
 const lastServersTimeout = 10 * time.Second
 
-// fillTexts asks the other sources for the texts that a round lacks, and asks the busy ones again.
+// fillTexts asks the other sources for the texts that a round lacks, and asks again those that fail.
 // It stops when the round is complete, or every source has replied, or a little after the third copy.
 //
 // Two liars must not be able to end the search, even if they keep the others busy. So a notice stands
@@ -25,13 +25,7 @@ func (r *Reader) fillTexts(ctx context.Context, first result, wait bool) (*recor
 	defer cancel()
 	round, req := first.round, request{number: first.round.Number, wait: true} // liars can have the round first
 	results := make(chan result, r.sources)
-	ask := func(source int, pause time.Duration) {
-		select {
-		case <-time.After(pause):
-			results <- r.query(ctx, source, req)
-		case <-ctx.Done():
-		}
-	}
+	ask := func(source int, pause time.Duration) { r.queryAfter(ctx, pause, source, req, results) }
 	maxBusy := r.maxFaulty
 	if wait {
 		maxBusy = federation.Faulty // also of named sources, or one of them could stop a follower for good
@@ -68,6 +62,8 @@ func (r *Reader) fillTexts(ctx context.Context, first result, wait bool) (*recor
 				}
 			} else if wait || errors.Is(a.err, ErrUnsure) {
 				go ask(a.source, retryDelay)
+			} else {
+				go ask(a.source, reaskDelay)
 			}
 		}
 	}

@@ -23,7 +23,7 @@ We did not hold back further downloads while one makes progress. A reader cannot
 
 On a slow line, `Round` and `Latest` can take seven times as long as one download, and `Wait` three times. So a follower needs three times the bulletin's rate to keep up, unless it names one server.
 A reader notices a server that stops in mid-reply after 210 s, where it was 30 s. It asks the others meanwhile.
-If one server drips and two more are down, `Round` waits for the drip before it calls a round unpublished. Only the caller's deadline ends that.
+If one server drips and two more are down, `Round` waits for the drip before it calls a round unpublished. That ends when the round comes out: see [bug 93](bug-93-drip-after-outage.md).
 
 ## Test
 

@@ -78,13 +78,17 @@ func (s *bodyPool) acquire(subnet any, content []byte) *loan {
 }
 
 // victim picks from the subnet that holds the most bytes, so that one address cannot crowd out
-// another. It picks that subnet's idlest reader, since many readers may share an address.
+// another. A subnet with a single reader comes last, or small bodies could keep out a large one.
+// It picks that subnet's idlest reader, since many readers may share an address.
 func (held *bodyList) victim() *loan {
-	shares := make(map[any]int)
+	shares, readers := make(map[any]int), make(map[any]int)
 	for _, l := range held.loans {
 		shares[l.subnet] += cap(l.bytes) / l.readers
+		readers[l.subnet] = min(readers[l.subnet]+1, 2) // one, or several
 	}
-	return slices.MaxFunc(held.loans, func(a, b *loan) int { return cmp.Compare(shares[a.subnet], shares[b.subnet]) })
+	return slices.MaxFunc(held.loans, func(a, b *loan) int {
+		return cmp.Or(cmp.Compare(readers[a.subnet], readers[b.subnet]), cmp.Compare(shares[a.subnet], shares[b.subnet]))
+	})
 }
 
 func (held *bodyList) remove(l *loan) {

@@ -1,0 +1,102 @@
+package web
+
+import (
+	"context"
+	"fmt"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
+)
+
+// The wanted round's JSON takes over half of the room. The attacker holds a little less than that, in small replies.
+func TestUnreadRepliesDoNotKeepALargerOneFromAnotherAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		for _, posts := range []int{5000, 2000, 2000} {
+			f.publish(fullPosts("\x01", posts)...)
+		}
+		p := newPort(t, f.handler)
+		p.ask(66, "/api/v1/rounds/1", "")
+		p.ask(66, "/api/v1/rounds/2", "")
+		synctest.Wait()
+		if b, err := take(p.ask(1, "/api/v1/rounds/0", ""), func() {}); err != nil || len(b) < maxSendingLarge/2 {
+			t.Errorf("got %d bytes: %v", len(b), err)
+		}
+	})
+}
+
+// Behind a proxy or Tor, a reader can have the attacker's address.
+func TestAnAttackerKeepsNoRoundFromAReaderAtItsOwnAddress(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	const shared = 66
+	for name, test := range map[string]struct {
+		path     string
+		requests int // between two of the reader's reads
+		flood    string
+	}{
+		"unread replies": {"/api/v1/rounds/0", 12, "/api/v1/rounds/%d"},
+		"connections":    {"/api/v1/rounds/0.bin", maxConnections, "/icon.svg?%d"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Mark(t, "shared-address")
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t)
+				for range 13 {
+					f.publish(fullPosts("\x01", 1000)...)
+				}
+				p, attacked := newPort(t, f.handler), false
+				_, err := take(p.ask(shared, test.path, ""), func() {
+					for i := 0; i < test.requests && !attacked; i++ {
+						p.ask(shared, fmt.Sprintf(test.flood, i+1), "")
+					}
+					attacked = true
+					synctest.Wait()
+				})
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+	t.Run("turns", func(t *testing.T) {
+		knownbug.Mark(t, "shared-address")
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			f.publish("one")
+			p := newPort(t, Handler(f.current, slowArchive{f.archive}, Options{}))
+			for i := range 50 {
+				p.ask(shared, fmt.Sprintf("/api/v1/rounds/%d.bin", i+1), "")
+			}
+			synctest.Wait()
+			if _, err := take(p.ask(shared, "/api/v1/rounds/0.bin", ""), func() {}); err != nil {
+				t.Error(err)
+			}
+		})
+	})
+}
+
+// Two readers leave a round's JSON unread. The whole web has a budget of 100 MB.
+func TestVeryLargeRoundsKeepTheWebInItsBudget(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	knownbug.Mark(t, "large-json")
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		var stuck atomic.Int64
+		for n := range 2 {
+			f.publish(fullPosts("\x01", 55_000)...)
+			ctx, hangUp := context.WithCancel(t.Context())
+			request := httptest.NewRequest("GET", fmt.Sprint("/api/v1/rounds/", n), nil)
+			go f.handler.ServeHTTP(stuckWriter{httptest.NewRecorder(), ctx, hangUp, &stuck}, request)
+			synctest.Wait()
+		}
+		if held := stuck.Load(); held > 100e6 {
+			t.Errorf("they hold %d bytes", held)
+		}
+	})
+}
