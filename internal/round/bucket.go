@@ -39,11 +39,11 @@ func (r *Round) watchBuckets() {
 	}
 }
 
-// signBucket signs a bucket, once the table has prepared that bucket.
+// signBucket signs a bucket, once the table has prepared that bucket and its seeds are on disk.
 func (r *Round) signBucket(b *Bucket) {
 	maySign := r.table.Prepare(b)
 	b.prepared = true
-	if !maySign {
+	if held, _ := r.Lookup(b.Submissions); !maySign || r.saveHeld(r.Alive, held) != nil {
 		return
 	}
 	var signature []byte

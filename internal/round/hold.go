@@ -22,8 +22,7 @@ const heldFile = "held"
 type Holding struct {
 	submission.Held // without seeds while the server lacks the round's sealing key
 
-	hash     [32]byte // the header's
-	fromDisk bool     // so it need not be saved again
+	hash [32]byte // the header's
 }
 
 func (h *Holding) submissionID() receipt.SubmissionID {
@@ -196,9 +195,10 @@ func (r *Round) announce() {
 	}
 }
 
-// saveHeld writes headers and seeds, one record each.
+// saveHeld writes the headers and seeds that are not on disk yet, one record each.
 func (r *Round) saveHeld(ctx context.Context, batch []*Holding) error {
-	if batch = slices.DeleteFunc(slices.Clone(batch), func(h *Holding) bool { return h.fromDisk }); len(batch) == 0 {
+	batch = slices.DeleteFunc(slices.Clone(batch), func(h *Holding) bool { return r.saved[h.Header.Client] == h.hash })
+	if len(batch) == 0 {
 		return nil
 	}
 	var records [][]byte
@@ -207,7 +207,13 @@ func (r *Round) saveHeld(ctx context.Context, batch []*Holding) error {
 			records = append(records, append(h.Seeds.Bytes(), h.Header.Bytes()...))
 		}
 	})
-	return r.Save(ctx, heldFile, records...)
+	if err := r.Save(ctx, heldFile, records...); err != nil {
+		return err
+	}
+	for _, h := range batch {
+		r.saved[h.Header.Client] = h.hash
+	}
+	return nil
 }
 
 // loadHeld reads back what saveHeld wrote. A later record of a client replaces an earlier one. An
@@ -222,12 +228,12 @@ func (r *Round) loadHeld() error {
 			if err == nil && r.isValidClaim(header) {
 				seeds := submission.SeedsFrom((*[submission.SeedsSize]byte)(record))
 				part := submission.Held{Header: header, Seeds: seeds}
-				held = append(held, &Holding{Held: part, hash: header.Hash(), fromDisk: true})
+				held = append(held, &Holding{Held: part, hash: header.Hash()})
 			}
 		}
 	})
 	for _, h := range held {
-		r.held[h.Header.Client] = h
+		r.held[h.Header.Client], r.saved[h.Header.Client] = h, h.hash
 	}
 	r.unannounced = slices.DeleteFunc(held, func(h *Holding) bool {
 		return r.held[h.Header.Client] != h || !r.hasAttachment(h.submissionID())

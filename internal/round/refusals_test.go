@@ -238,6 +238,28 @@ func TestAReceiptNeedsFiveServersTrueSignatures(t *testing.T) {
 	})
 }
 
+func TestAServerSignsNoBucketBeforeItsSeedsAreOnDisk(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		p := newSubmission(1, 'a')
+		var client inbox
+		s.DiskFull.Store(true)
+		s.HandleForward(2, s.forward(p))
+		s.SendReceipt(p.Header, &client)
+		s.admit(p)
+		tree := receipt.NewTree(fed.Federation, number, 0, s.Ledger.Rounds()[number].Buckets[0])
+		for peer := 2; peer <= 5; peer++ {
+			s.feed(peer, &wire.BucketSignature{Signature: tree.Sign(fed.Key(peer))})
+		}
+		if len(client.messages) > 0 {
+			s.T.Fatal("it has signed while it cannot write")
+		}
+		s.DiskFull.Store(false)
+		if s.quiesce(); len(client.messages) != 1 {
+			s.T.Errorf("with room again, it sent %d receipts", len(client.messages))
+		}
+	})
+}
+
 func TestAFeedThatBreaksTheRulesIsLeft(t *testing.T) {
 	for name, messages := range map[string][]wire.Message{
 		"":                 {&wire.Share{Bytes: []byte("right")}},

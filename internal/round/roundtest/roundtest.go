@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,8 @@ type Host struct {
 	Feeds [1 + federation.Size]chan wire.Message
 	// Reply answers every request but a subscription. It may be set before the rounds run.
 	Reply func(from int, request wire.Message) []wire.Message
+	// While DiskFull is set, Append waits.
+	DiskFull atomic.Bool
 
 	Mu      sync.Mutex // guards the fields below
 	Ledger  *ledger.Ledger
@@ -196,7 +199,12 @@ func (h *Host) Load(_ context.Context, n uint64, file string, size int) (records
 	return slices.DeleteFunc(records, func(b []byte) bool { return len(b) != size }), nil
 }
 
-func (h *Host) Append(_ context.Context, n uint64, file string, records ...[]byte) error {
+func (h *Host) Append(ctx context.Context, n uint64, file string, records ...[]byte) error {
+	for h.DiskFull.Load() {
+		if !wait.Sleep(ctx, round.Tick) {
+			return ctx.Err()
+		}
+	}
 	if n == Round {
 		h.Do(func() { h.Records[file] = append(h.Records[file], records...) })
 	}
