@@ -29,7 +29,8 @@ var marks = map[string]mark{
 	"floods":         {"nobody_shut_out", keptOut},
 	"exhaust":        {"nobody_shut_out", keptOut},
 
-	// Two servers are silent at once, at such a period. That costs a client as much time as two censors do.
+	// Servers are paused or cut off, at such a period. A silent server costs a client as much time as a censor does.
+	"sleeper":       {"nobody_shut_out", keptOut},
 	"crashes":       {"nobody_shut_out", keptOut},
 	"crashes-whole": {"nobody_shut_out", keptOut},
 

@@ -32,9 +32,23 @@ A drill can now have [a mark](../docs/drill.md#known-bugs-in-drills) for one rul
 
 ## What the drills then showed
 
-Each was played on five cores that had other work too. Two broke `nobody_shut_out`, and no other rule.
-In *treason*, three rounds lacked 4, 4 and 9 of 500 clients. In *floods*, two rounds lacked 32 and 35 of 300. Both have two hostile servers at a period of 5 s, which is the known issue `kept-out`.
-The other marks were reasoned from the workloads, and their bugs have not been seen there under this checker.
+Eighteen of CI's drills, and *smoke*, were played on five cores, often beside other work. These broke `nobody_shut_out`, and no other rule of the checker:
+
+| drill | clients that a round lacked | why |
+| --- | --- | --- |
+| *treason* | up to 9 of 500, in three rounds | two censors, at a period of 5 s |
+| *traitors* | up to 7 of 800, in three rounds | two hostile servers, at 6 s |
+| *floods* | up to 40 of 300, in both runs | two servers that flood, at 5 s |
+| *sleeper* | one of 31 when a server was paused, and up to five later, in one run of two | a silent server at 4 s, and busy cores |
+
+They are marked with `kept-out`. The other marks were reasoned from the workloads. *Medley* and *smoke* passed without theirs.
+
+For ten minutes, up to four drills shared the five cores. That is far less than CI books for them.
+*Attacks*, with both kinds of table, and *crashes* then collapsed, and broke many rules. *Outage* aborted a round too many, and *restart* lacked two clients in one round.
+*Floods* missed 86 submissions, where its test allows 85. This is the known issue `collapse`, and no mark was added for it.
+With the cores to themselves, *attacks*, *crashes*, *outage* and *restart* passed.
+
+`fresh_answers` found nothing. With the server's check for being up to date taken out, it caught both a restarted server and one on an old disk.
 
 ## What it still cannot see
 
