@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 An honest server got five prevotes, the block and then the proposal, while it waited for statements. It locked and precommitted.
 After a restart with a sound disk it had no lock, and voted for another block. Two honest servers then held different blocks at height 2.
 

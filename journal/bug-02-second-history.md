@@ -4,6 +4,8 @@ Mended, except for one case that cannot be told from a power cut.
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 A post was saved and published, and all seven stopped. Five came back empty, or three came back old beside two that had been away.
 They co-signed that round again, without the post. Nobody lied.
 

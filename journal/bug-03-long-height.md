@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 A liar sent 1 GiB of junk while no block was decided. The server then took 5 GiB of memory to start. Seven seconds later its write-ahead log was gone, votes and all.
 Also, a message that made the engine panic was replayed at every start, and ended the process each time.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 By reading. A server with an empty disk signed after two seconds, even with six peers voting. It signed at once if its peers were still starting. Beside two liars, a contradicted vote can fork the log.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 A server came back with an old or empty disk. It said that published rounds had "not been published yet", gave an old round as `latest`, and listed no removals.
 The removals were also wrong after a plain restart, while the log was replayed. With three old disks up, `read` called round 8 the newest when round 12 was out.
 Once, a wiped server told clients that it was not stalled while it lacked a round that it had served.

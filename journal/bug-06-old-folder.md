@@ -4,6 +4,8 @@ One case stays open. See the end.
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 A post was waiting when the folder was backed up. It came out in round 4. The backup was put back, and it came out again in round 8.
 Two equal posts point to whoever was present both times.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 A disk damaged the first bytes of `changes`, or filled it with zeros. The client started without a word. A post that was reported as queued was gone, and one that was reported as cancelled was published.
 In a browser, any damage to the outbox passed for an empty outbox.
 

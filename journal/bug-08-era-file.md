@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 A test flipped one bit of `data/era.toml`. At its next start the server erased its sealing keys, its rounds and its log, and said nothing.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 `verify` exited with 0 for a round with a second, unsigned list of posts, and for one with a false log signature.
 `read` without `--follow` printed a round that was forged with retired keys, then the next era's round, and ended with no error.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 It was found by reading, and no power cut has shown it. On ext4, a later sync of the file saves its name too. POSIX does not promise that.
 
 1. After CometBFT rotated its write-ahead log, votes went into a new file whose name was not synced.

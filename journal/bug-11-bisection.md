@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 With one honest server down, two liars left half of the suspects out of a round, and read the count of posts in its tags.
 If the post was in, they cast no vote, and the round was given up. The post came back, and they halved again. In the simulation they named one sender of 200 in 19 minutes.
 

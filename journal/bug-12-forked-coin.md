@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 In a test, one server's copy of the closing block admitted one more client. Two liars had that server open a false coin. Each claim was then opened twice under one mask, which named 10 senders of 10.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 Two liars read a round's texts, and withheld their own shares. With the network they made the round look stuck, and three honest operators joined them in voiding it.
 The network then kept one client out. Every text came back but one, and that was the client's. The simulation showed it for 3 seeds of 3.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 A client missed round 3. With record 3 just before the next cut-off, its post came out in round 4. With the record 0.6 s later, it came out in round 5.
 The client was in both rounds. So the network, or two servers that have each record first, could sort their suspects into two rounds.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 One server voted on a newsroom, with an expiry in the year 10000. Every server then answered `/status` with 200 and no body.
 Each vote begins by reading the status, so nobody could vote, not even to replace that server. A restart did not help.
 

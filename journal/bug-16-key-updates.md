@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 One peer sent TLS key updates to a server with one core, at about 20 Mbit/s. Every round that needed that server stalled. Thirty members could do the same.
 One connection cost 23 s of CPU in 30 s. A member's budget is 0.2 s.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 A liar subscribed to each round's feed, and read 8 KiB a second. After 20 rounds an honest server's heap had grown by 976 MiB, and still had a seed of the first.
 
 ## Cause

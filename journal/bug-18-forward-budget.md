@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 2,000 members each made three uploads to one honest server, for both open rounds. An honest client that then uploaded there got no receipt, and missed the round.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 A liar was a client's first choice. It called the client expired, which kept its link open beside the honest entry's. It then brought three records first, and the entry was demoted.
 After 27 rounds the client's first two choices were the liars.
 

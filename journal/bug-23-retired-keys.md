@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 All four private keys stayed in a retired server's memory, and the guide says to leave it running for months.
 If `server.key` was a symbolic link, or could not be written, the key stayed on disk too. If it was read-only, its blocks were not overwritten. The status still said "overwritten its keys".
 

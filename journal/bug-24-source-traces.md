@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 1. `lanternwall post` reads `page.url`, and nothing else does. That file's access time was the time of posting.
 2. A `join --proxy` that failed at its first step forgot the proxy. The next try, without the flag, connected directly.
 3. A tab that was killed while a passphrase was set kept the unlocked key for good.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 All seven servers were well, and the table was at its widest. A client that uploaded at 32 kbit/s missed 31 rounds of 40, and sent 65 KB a round.
 
 ## Cause

@@ -4,6 +4,8 @@ This is mended in part. The rest is the known issue `kept-out`.
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 Two censors were a client's first choices. They took its upload and dropped it. The client missed a round at a round trip of 600 ms, at 64 kbit/s, at a period of 12 s,
 and with whole tables at 512 kbit/s.
 

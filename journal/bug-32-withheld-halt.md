@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 A fault let only some servers publish a round. Their operators withheld one of its posts. The other servers then never published that round, though they had all its texts.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 A virtual machine was paused for 25 s or more, and its connection lived. The client was then in 3 of 207 rounds, and reported no problem.
 One lying entry could do the same to a client whose clock was slow.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 A laptop slept with the program's page open in Chromium. The page then said "Lanternwall has stopped", and hid the Cancel button. The client ran on, and published the post.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 A post left, and the tab was reloaded before the round's record came. The page said "Waiting to leave", and offered Cancel, though the post was public.
 
 ## Cause

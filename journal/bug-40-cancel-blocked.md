@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 1. The client's output was blocked, as after Ctrl-S. At the next change of condition, the page and `post --cancel` stopped answering.
 2. `post --cancel` never ended if one of its posts had ended over ten minutes before the command came to it.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 1. As an era began, a server with an empty archive said `serving`.
 2. After a power cut, four servers that reached each other each said "reaches no other", and blamed the firewall.
 3. A server whose catching up was blocked said `disk-failing`, and asked for room on a sound disk.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 After `withhold` said that a text was erased, the freed blocks of `data/rounds/N/record` still had it.
 
 ## Cause

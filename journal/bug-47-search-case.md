@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The review of b1f8cdc found it.
+
 A search for `ΥΠΟΥΡΓΌΣ` did not find `υπουργός`, and `KIRIKKALE` did not find `Kırıkkale`. The API's guide promises a match in any case.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+An independent check of the promises found it.
+
 A partition healed. For a tenth of a second, a server that was far behind went from `log-stalled` to `serving`.
 It told clients that it was not stalled, and gave them an old round as the next.
 The fix for [stale answers](bug-05-stale-answers.md) had mended that only for readers, and for a server that starts.

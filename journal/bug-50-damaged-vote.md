@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Those who made and reviewed the first fixes of the log found it.
+
 A test changed one bit in each byte of a file of two votes. In 145 of 299 cases the server lost a vote and reported nothing.
 It would have signed at that step again, without the wait of a server that knows of a loss.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+A developer of the first fixes found it.
+
 By reading. Several fixes change the ledger's rules and the messages, but every link still had the name `lanternwall/1`. An old server would have joined a new one's log, and come to another ledger.
 A different name alone would have looked like a broken network.
 

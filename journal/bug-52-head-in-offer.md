@@ -2,6 +2,8 @@
 
 ## How it showed
 
+A developer of the first fixes found it.
+
 In a test with a server that is behind, the client sent it an Offer, then a Head, and then the upload. The test's server expected the upload, and panicked.
 A real server would hang up, and the client would have spent one of its three uploads.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Those who made and reviewed the first fixes of the log found it.
+
 It was found while [bug 50](bug-50-damaged-vote.md) was mended. A test cut a synced vote off the end of `engine/wal`, and the server noticed nothing.
 It would have given the others only two seconds, and might then have contradicted that vote.
 

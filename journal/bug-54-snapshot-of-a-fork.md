@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Those who made and reviewed the first fixes of the log found it.
+
 It was found by reading, while [bug 2](bug-02-second-history.md) was mended. A test then showed it.
 Servers with old disks begin a second history, and get over 200 blocks ahead. No round of theirs contradicts a published one yet.
 A server with the true log comes back. It took their snapshot, lost its ledger, and soon pruned its own blocks. It said nothing.

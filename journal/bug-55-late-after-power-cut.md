@@ -4,6 +4,8 @@ Open. No rule can mend it without allowing a second history that the present rul
 
 ## How it showed
 
+An independent check of the promises found it.
+
 A check of the promises after [bug 2](bug-02-second-history.md)'s fix restarted all seven, with one silent. The others waited four periods. The promise is a round within two.
 
 ## Cause
