@@ -36,7 +36,7 @@ var ErrNotFound = errors.New("the round has not been published yet")
 // sent to every connected client.
 const cachedRounds = 4
 
-// maxUnreadable is how many rounds Open forgets because the disk cannot read them. More are not a
+// maxUnreadable is how many rounds are given up because the disk cannot read them. More are not a
 // bad sector, but a disk that has gone away, and that may come back with every round.
 const maxUnreadable = 256
 

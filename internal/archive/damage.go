@@ -15,6 +15,8 @@ import (
 
 var errCorrupt = errors.New("damaged on disk, and is being fetched again")
 
+var errGone = errors.New("the disk cannot read the archive's index")
+
 // Damaged reports whether a read has met a damaged round that is not mended yet.
 func (a *Archive) Damaged() bool {
 	met, mended := a.Repairs()
@@ -68,7 +70,10 @@ func (a *Archive) entry(n uint64) (*indexEntry, error) {
 }
 
 // mend stores another's copy of a damaged round. The caller holds appendMu.
-func (a *Archive) mend(other *record.Round) error {
+//
+// Bytes that are unreadable may come back, with the last copy of a text. So only a copy that has
+// every text which is not withheld here replaces them.
+func (a *Archive) mend(other *record.Round, unreadable bool) error {
 	fed, n := a.Federation(), other.Number
 	if _, err := other.VerifyForLog(fed); err != nil {
 		return err
@@ -81,6 +86,9 @@ func (a *Archive) mend(other *record.Round) error {
 	r, b, err := a.toKeep(other)
 	if err != nil {
 		return err
+	}
+	if unreadable && gapsIn(r).needsFetch {
+		return nil
 	}
 	a.rewriteMu.Lock()
 	err = a.writeSeparate(n, b)
@@ -106,11 +114,19 @@ func (a *Archive) eraseDamaged(n uint64) error {
 
 // extent returns where in "rounds" the original copy of round n lies. Without the round's index
 // entry, that is all that no sound entry claims. The other rounds there are unreadable too.
+// It fails if so many entries are unreadable that the disk seems to have gone away.
 func (a *Archive) extent(n uint64) (from, to int64, err error) {
+	unreadable := 0
 	// nearest returns the first sound entry from n on, by steps of 1 or -1. It is nil at either end.
 	nearest := func(step int64) (*indexEntry, bool, error) {
 		for i := int64(n); 0 <= i && uint64(i) < a.next; i += step {
-			if e, err := a.readIndex(uint64(i)); !errors.Is(err, errCorrupt) {
+			e, err := a.readIndex(uint64(i))
+			if durable.Lost(err) {
+				unreadable++
+			}
+			if unreadable > maxUnreadable {
+				return nil, false, errGone
+			} else if !errors.Is(err, errCorrupt) {
 				return e, uint64(i) == n, err
 			}
 		}

@@ -233,3 +233,47 @@ func TestAListThatNamesNoPostErasesNothing(t *testing.T) {
 		t.Errorf("%d rounds have changed", a.Revision())
 	}
 }
+
+// A disk that fails every read for some seconds may come back with the last copy of a text.
+func TestAnUnreadableRoundIsNotReplacedByACopyWithFewerTexts(t *testing.T) {
+	for _, name := range []string{"index", "rounds"} {
+		dir, log := t.TempDir(), postsLog(3)
+		fill(t, open(t, dir), log.Rounds)
+		a := open(t, dir)
+		f := map[string]*file{"index": &a.index, "rounds": &a.rounds}[name]
+		sound := (*f).(*os.File)
+		*f = &badFile{sound, 0, 1 << 40}
+		check(t, a.Fill(log.Without(log.Rounds[1], "why", 2)))
+		if !slices.Contains(a.Wanted(), 1) {
+			t.Errorf("without its %s, the round is no longer wanted", name)
+		}
+		*f = sound
+		for _, r := range log.Rounds {
+			wantRound(t, a, r)
+		}
+	}
+}
+
+// A text that is withheld here, or whose bytes are wrong for good, is no reason to refuse a copy.
+func TestADamagedRoundIsReplacedByACopyThatCostsNoText(t *testing.T) {
+	log := postsLog(3)
+	for name, list := range map[string]Withheld{"a bad sector in the round": {{1, 2}: "why"}, "a bit of the round": nil} {
+		dir := t.TempDir()
+		fill(t, open(t, dir), log.Rounds)
+		a := harms[name](t, dir)
+		check(t, a.Withhold(list))
+		check(t, a.Fill(log.Without(log.Rounds[1], "another reason", 2)))
+		wantRound(t, a, log.Without(log.Rounds[1], list[Place{1, 2}], 2))
+	}
+}
+
+func TestADiskThatHasGoneAwayIsNotOverwritten(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(3)
+	fill(t, open(t, dir), log.Rounds)
+	a := open(t, dir)
+	a.index, a.next = &badFile{a.index.(*os.File), 0, 1 << 40}, 2*maxUnreadable
+	if err := a.Withhold(Withheld{{1, 2}: "why"}); !errors.Is(err, errGone) {
+		t.Errorf("withholding: %v", err)
+	}
+	fill(t, open(t, dir), log.Rounds)
+}

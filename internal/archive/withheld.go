@@ -77,9 +77,8 @@ func (a *Archive) Wanted() (rounds []uint64) {
 	return rounds
 }
 
-// recordGaps notes which texts r lacks. The caller holds mu.
-func (a *Archive) recordGaps(r *record.Round) {
-	var gaps roundGaps
+// gapsIn returns which texts r lacks.
+func gapsIn(r *record.Round) (gaps roundGaps) {
 	for i, post := range r.Posts {
 		if notice := post.Withheld; notice != nil {
 			gaps.total++
@@ -89,6 +88,12 @@ func (a *Archive) recordGaps(r *record.Round) {
 			}
 		}
 	}
+	return gaps
+}
+
+// recordGaps notes which texts r lacks. The caller holds mu.
+func (a *Archive) recordGaps(r *record.Round) {
+	gaps := gapsIn(r)
 	a.gaps[r.Number] = gaps
 	if gaps.total == 0 {
 		delete(a.gaps, r.Number)
@@ -134,7 +139,7 @@ func (a *Archive) Fill(other *record.Round) error {
 	a.appendMu.Lock()
 	defer a.appendMu.Unlock()
 	if _, err := a.read(other.Number); errors.Is(err, errCorrupt) && other.Number < a.next {
-		return a.mend(other)
+		return a.mend(other, durable.Lost(err))
 	}
 	return a.rewrite(other.Number, other.Posts)
 }

@@ -41,7 +41,7 @@ type roundArchive struct {
 func (a roundArchive) Bytes(n uint64) ([]byte, error) {
 	encoded, err := a.Archive.Bytes(n)
 	if err != nil {
-		a.logger.Error("cannot read a published round; stop the server and move its archive aside",
+		a.logger.Error("cannot read a published round; check the disk",
 			"round", n, "error", err)
 	}
 	return encoded, err
