@@ -13,7 +13,7 @@ import (
 // verified copy goes into the round's separate file. That file stands in for both the round's bytes
 // and its index entry, so nothing has to be written to a sector that is bad.
 
-var errCorrupt = errors.New("damaged on disk, and is being fetched again")
+var errCorrupt = errors.New("damaged on disk; a server or mirror fetches it again once a reader has asked for it")
 
 var errGone = errors.New("the disk cannot read the archive's index")
 
