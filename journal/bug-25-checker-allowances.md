@@ -50,8 +50,20 @@ With the cores to themselves, *attacks*, *crashes*, *outage* and *restart* passe
 
 `fresh_answers` found nothing. With the server's check for being up to date taken out, it caught both a restarted server and one on an old disk.
 
+## The independent check
+
+A reviewer of this fix gave 40,000 made-up histories to the old checker and the new one. The new one was looser in three ways, which are now mended:
+
+- An outage that was over before the last round counted as cutting the run short. That waived `never_silent`.
+- Any round that aborted as *too few* above the minimum crowd counted as unaudited, even with every client in it. That waived `convicts`.
+- A liar counted as unable to vouch for 8 s after it turned honest. So a round of *deadlock* could stall as two liars took over from two others.
+
+One excuse is new on purpose: a round may stall if three servers could not vouch for it, though never three at once. That is the cost of [bug 27's fix](bug-27-thin-round.md).
+By their plans, no drill of CI's has such a round that was not excused before.
+
 ## What it still cannot see
 
+- If a hostile server is needed for a quorum, a round may have any crowd above the minimum. No rule checks the bound on a fallen crowd.
 - With churn, a stopped client that took part all the same hides one that was left out. In one round of *crashes*, two clients had no receipt, and the count could not tell whether they were in the round.
 - A history does not show votes. Whether a server catches up before it votes is left to the tests of `internal/order`.
 - Hostile servers and wrong clocks count among the faulty, as they do in the README. So three of them waive the rules about time.

@@ -63,13 +63,15 @@ func (c *checker) overdue(from, to, periods float64) bool {
 }
 
 // sendersCutOff reports whether an outage between the last round and the end of the
-// run may have kept senders from hearing of their posts.
+// run may have kept senders from hearing of their posts. One that was over by that round did not.
 func (c *checker) sendersCutOff() bool {
 	since := c.End.T - c.recovery()
 	if len(c.Rounds) > 0 {
 		since = max(since, c.Rounds[len(c.Rounds)-1].T)
 	}
-	return c.tooFewWell(since, c.End.T)
+	return c.outage(since, c.End.T) || slices.ContainsFunc(c.Faults, func(f history.FaultSpan) bool {
+		return since <= f.From && f.From <= c.End.T && c.tooFewWell(f.From, f.From)
+	})
 }
 
 // cutShort reports whether an outage kept the run from finishing its posts.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/workload"
 )
 
 const (
@@ -16,11 +17,16 @@ const (
 // lackedFiveVouchers reports whether more than maxFaulty servers were each faulty at some time in a
 // round's window, or without a sealing key for it. They need not have been so at the same moment.
 func (c *checker) lackedFiveVouchers(r history.Event) bool {
-	unable := c.Faulty(c.windowStart(r)-RecoveryGrace, deadline(r))
+	var unable []int
 	for _, f := range c.Faults {
+		well := f.To + RecoveryGrace
+		if slices.Contains(workload.Hostile, f.Kind) {
+			well = f.To - clockSlack // a liar has nothing to catch up on
+		}
 		lostKey := f.Kind == "wipe" || f.Kind == "rollback" ||
 			slices.Contains(unableToSave, f.Kind) && f.To-f.From > keyPeriods*c.w.PeriodS
-		if lostKey && f.From < deadline(r) && deadline(r) < f.To+RecoveryGrace+keylessPeriods*c.w.PeriodS {
+		keyless := lostKey && deadline(r) < well+keylessPeriods*c.w.PeriodS
+		if f.From < deadline(r) && (c.windowStart(r) < well || keyless) {
 			unable = append(unable, f.Server)
 		}
 	}
@@ -31,5 +37,6 @@ func (c *checker) lackedFiveVouchers(r history.Event) bool {
 // crowdFell reports whether a round was aborted, before its audit, for a crowd far below the usual one.
 // No workload has such a crowd, so only an outage excuses that.
 func (c *checker) crowdFell(r history.Event) bool {
-	return r.Why == history.TooFew && r.Participants >= c.w.MinCrowd
+	all := c.w.TotalClients()
+	return r.Why == history.TooFew && c.w.MinCrowd <= r.Participants && r.Participants < all-all/4
 }

@@ -27,3 +27,14 @@ func TestARoundMayStallOnlyIfThreeServersCouldNotVouch(t *testing.T) {
 		}
 	}
 }
+
+func TestARoundWhoseCrowdFellNeedConvictNobody(t *testing.T) {
+	s := valid()
+	s.fault("kill", 27, 28, 1, 2, 3)
+	s.round(3, abort(history.TooFew, 0))
+	s.round(3, func(e *history.Event) { e.Excluded, e.Participants = nil, 6 })
+	s.round(4, func(e *history.Event) { e.Excluded = []uint32{attacker} })
+	if got := s.check(); len(got) > 0 {
+		t.Errorf("got %q", got)
+	}
+}
