@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A tester of [bug 21](bug-21-unread-replies.md)'s fix found it by reading, and showed it in a test. One address left two replies of 2 MB unread.
+A tester of [bug 21](bug-21-unread-replies.md)'s fix found it, on a real server. One address left two replies of 2 MB unread.
 A reader at another address then got status 503 for a round whose JSON has 4.9 MB. That takes 5,000 posts of control characters, or about 25,000 usual ones.
 
 ## Cause
