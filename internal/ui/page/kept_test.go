@@ -51,8 +51,10 @@ func TestTheTerminalAsksAboutEachKeptPost(t *testing.T) {
 	defer giveUp()
 	c := must.Get(connect(soon, dir))
 	defer c.transport.CloseIdleConnections()
+	var first view.State
+	check(t, c.call("GET", "state", "", &first))
 	var said []string
-	_, err := c.watch("2", func(s string) { said = append(said, s) }, c.describe)
+	_, err := c.watch(first.Posts[0].ID, func(s string) { said = append(said, s) }, c.describe)
 	if err != ErrKept || !slices.Contains(said, holdTexts[view.Voided]) {
 		t.Errorf("a command that waits for a kept post says %q, and ends with %v", said, err)
 	}
@@ -153,10 +155,10 @@ func TestThePageAsksAboutEachKeptPost(t *testing.T) {
 
 	// The first press is thought better of, and that post is then cancelled.
 	until(`globalThis.confirm = () => false`)
-	click(`[data-id="2"] .again`)
+	click(`#mine li:last-child .again`)
 	until(`globalThis.confirm = () => true`)
-	click(`[data-id="3"] .again`)
-	until(`$('[data-id="3"][data-step=released] .again')?.hidden && $('[data-id="2"].kept')`)
-	click(`[data-id="2"] .cancel`)
-	until(`$('[data-id="2"][data-step=erasing], [data-id="2"][data-step=cancelled]')`)
+	click(`#mine li:first-child .again`)
+	until(`$('#mine li:first-child[data-step=released] .again')?.hidden && $('#mine li:last-child.kept')`)
+	click(`#mine li:last-child .cancel`)
+	until(`$('#mine li:last-child[data-step=erasing], #mine li:last-child[data-step=cancelled]')`)
 }

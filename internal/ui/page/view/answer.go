@@ -114,9 +114,10 @@ func (v *View) post(text string, query url.Values) (Reply, error) {
 	if err != nil {
 		return Reply{}, err
 	}
-	v.posts = append(v.posts, &Post{ID: formatID(id), Steps: []client.Kind{}, reportsRounds: query.Has("tell")})
+	p := v.track(id)
+	p.reportsRounds = query.Has("tell")
 	kept := slices.ContainsFunc(v.client.Waiting(), func(w client.Waiting) bool { return w.Kept != 0 })
-	return Reply{IDs: []string{formatID(id)}, Kept: kept}, nil
+	return Reply{IDs: []string{p.ID}, Kept: kept}, nil
 }
 
 func (v *View) popRound(id string) (r Reply) {
@@ -131,16 +132,23 @@ func (v *View) popRound(id string) (r Reply) {
 }
 
 func (v *View) sendAgain(id string) (Reply, error) {
-	number, _ := strconv.ParseUint(id, 16, 64) // no post has the ID zero
-	return Reply{IDs: []string{id}}, v.client.SendAgain(client.PostID(number))
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	var secret client.PostID // no post has the ID zero
+	for _, p := range v.posts {
+		if p.ID == id {
+			secret = p.secret
+		}
+	}
+	return Reply{IDs: []string{id}}, v.client.SendAgain(secret)
 }
 
 func (v *View) cancel(id string) (r Reply, err error) {
 	v.update(func() {
 		for _, w := range v.client.Waiting() {
-			if id == "" || id == formatID(w.ID) {
+			if p := v.track(w.ID); id == "" || id == p.ID {
 				v.client.Cancel(w.ID) // the state says whether it was in time
-				r.IDs = append(r.IDs, formatID(w.ID))
+				r.IDs = append(r.IDs, p.ID)
 			}
 		}
 	})

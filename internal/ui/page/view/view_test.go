@@ -3,6 +3,7 @@ package view
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -142,6 +143,26 @@ func TestARoundIsToldOnceAndOnlyToThePostCommand(t *testing.T) {
 		_, first := ask[Reply](t, v, "POST round", posted.IDs[0])
 		if _, second := ask[Reply](t, v, "POST round", posted.IDs[0]); first.Round != want || second.Round != 0 {
 			t.Errorf("%s: told %d and then %d", target, first.Round, second.Round)
+		}
+	}
+}
+
+// With the folder's key, a post's ID shows which post of the bulletin it is.
+func TestNoPostsIDOutlastsItsText(t *testing.T) {
+	for _, end := range []client.Kind{client.Published, client.Cancelled} {
+		v := idle(false)
+		_, posted := ask[Reply](t, v, "POST posts", "x")
+		id := v.client.Waiting()[0].ID
+		_, cancelled := ask[Reply](t, v, "POST cancel", "")
+		v.Apply(client.Event{Kind: end, Post: id})
+		v.Apply(client.Event{Kind: client.Saved, Post: id}) // as when another copy of the folder has published it
+		_, s := ask[State](t, v, "GET state", "")
+		if len(s.Posts) != 1 || s.Posts[0].ID != posted.IDs[0] || s.Posts[0].Steps[0] != end {
+			t.Fatalf("the page is told %+v", s.Posts)
+		}
+		left := fmt.Sprintf("%v %v %v %v", posted, cancelled, s, *v.posts[0])
+		if strings.Contains(left, fmt.Sprint(id)) || strings.Contains(left, fmt.Sprintf("%x", id)) {
+			t.Errorf("%s: the ID %x is in %s", end, id, left)
 		}
 	}
 }
