@@ -26,6 +26,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -112,6 +113,8 @@ type Client struct {
 	started        atomic.Bool
 	sent, received atomic.Int64
 
+	lostOutbox bool // the folder had none at Open
+
 	unsent uint64 // see [session.Queue]; only Run's goroutine uses it
 
 	writeMu sync.Mutex // is held for a write of the outbox file, and taken before mu
@@ -150,6 +153,8 @@ func Open(cfg Config) (*Client, error) {
 	if c.state, err = readState(cfg.Folder, id); err != nil {
 		return nil, err
 	}
+	_, err = cfg.Folder.ReadFile(folder.OutboxFile)
+	c.lostOutbox = errors.Is(err, fs.ErrNotExist)
 	c.state.UseFederation(c.fed) // the owner may have put a new file in the folder
 	c.state.Outbox.Start(random())
 	c.unsent = c.state.Outbox.Unused()
@@ -214,6 +219,7 @@ func (c *Client) runSession(ctx context.Context, resume uint64, newEra bool) uin
 	cfg := session.Config{
 		Federation: c.fed, Enrolment: c.id.Enrolment, Key: c.id.Key, Network: n, Queue: q, Filled: q.filled,
 		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: resume, NewEra: newEra, Reads: c.id.Reads,
+		Inherited: c.state.Inherited, LostOutbox: c.lostOutbox && !newEra,
 	}
 	rand.Read(cfg.Seed[:])
 	if hooks.Seed != nil {

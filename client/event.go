@@ -11,7 +11,8 @@ import (
 type Kind string
 
 // The steps of a post, which is "it" below. After a crash, the last Published, Retry or Kept may be reported
-// a second time, for the same round.
+// a second time, for the same round. Events that OnEvent had yet to take are lost in a crash: a post that
+// was Queued, was not cancelled, and is no longer in Client.Waiting has been published.
 const (
 	Accepted  Kind = "accepted"  // it is in the queue, in memory
 	Queued    Kind = "queued"    // it is in the queue, in the folder
@@ -44,6 +45,7 @@ type Event struct {
 	Servers []int
 	Why     string
 	Record  *record.Record
+	Skipped uint64 // with Verified: how many rounds just before Round the client has passed over
 }
 
 // An eventQueue delivers events in order, on a goroutine that lasts while any are pending. A

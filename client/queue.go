@@ -193,6 +193,8 @@ func (q *queue) Build(
 	}
 	q.mu.Lock()
 	post := q.state.Outbox.Take(next)
+	inherited := q.state.Inherited
+	q.state.Inherited = false
 	q.mu.Unlock()
 
 	body, err := q.sender.Build(round, client, table, terms.SealingKeys, &post.Padded)
@@ -203,6 +205,7 @@ func (q *queue) Build(
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		q.state.Outbox.SatOut(round)
+		q.state.Inherited = inherited
 		return nil, err
 	}
 	q.posts[round%2], q.unsent = PostID(post.ID), round+1
@@ -220,10 +223,11 @@ func (q *queue) Saved(round uint64, client uint32, servers []int) {
 // No post is ever sent again before Settle has seen that its round lacks it.
 func (q *queue) Settle(res session.Result) {
 	r := res.Record
+	skipped := r.Number - q.firstUnsettled
 	q.firstUnsettled = r.Number + 1
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.events.add(Event{Kind: Verified, Round: r.Number, Record: r})
+	q.events.add(Event{Kind: Verified, Round: r.Number, Record: r, Skipped: skipped})
 	evidence := outbox.Evidence{Federation: q.id.Federation, Included: res.Included, Digests: res.Digests}
 	id, published, kept := q.state.Outbox.Settle(r, evidence)
 	e := Event{Kind: Retry, Post: PostID(id), Round: r.Number, Why: res.Why}
@@ -239,9 +243,12 @@ func (q *queue) Settle(res session.Result) {
 
 // CopyFound writes the outbox at once, with posts or without, because after a crash the copy might
 // not be found again. If that write fails, the write before the next header keeps the posts.
-func (q *queue) CopyFound() {
+func (q *queue) CopyFound(proved bool) {
 	q.mu.Lock()
-	q.events.add(Event{Kind: CopyFound})
+	if proved {
+		q.events.add(Event{Kind: CopyFound})
+	}
+	q.state.Inherited = false
 	for _, id := range q.state.Outbox.KeepAll() {
 		q.events.add(Event{Kind: Kept, Post: PostID(id), Why: whyKept[Copied]})
 	}

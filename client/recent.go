@@ -44,6 +44,13 @@ func (r *Recent) Add(round *record.Record) error {
 	return r.write(r.ring.Add(round))
 }
 
+// Skip notes the rounds that a [Verified] event says were passed over. Call it before Add.
+func (r *Recent) Skip(e Event) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.write(r.ring.Skip(e.Round-e.Skipped, e.Record))
+}
+
 // Fill keeps the new texts of a [Filled] event.
 func (r *Recent) Fill(round *record.Record) error {
 	r.mu.Lock()
@@ -59,7 +66,7 @@ func (r *Recent) write(pages []int) (err error) {
 	return err
 }
 
-// Since returns the rounds that have posts, oldest first, starting at round from.
+// Since returns the rounds that have posts, and the gaps, oldest first, starting at round from.
 func (r *Recent) Since(from uint64) []KeptRound {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -31,7 +31,7 @@ Servers that are upgraded replay older blocks from different snapshots, and must
   `TestClientsFollowReplacedServers` hung for that reason. Its returning clients may now hear the others' Status, once they know the era. They still send only to one server.
 - A snapshot has 12 more bytes for each member, and a Status has 12 more. Snapshots have version 2 from the first audited round on. Older ones load.
 - Servers keep the last round of each member for good. They saw it anyway, and it says nothing of posts.
-- Admissions from before the upgrade are not known. A backup from before it is found out only if the client has taken part since.
+- Admissions from before the upgrade are not known. A backup from before it was found out only if the client had taken part since. That is [bug 81](bug-81-restored-after-upgrade.md).
 
 None of this was measured with a large crowd.
 

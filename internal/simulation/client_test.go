@@ -184,7 +184,7 @@ func (s *clientRun) Saved(round uint64, _ uint32, servers []int) {
 	s.w.checkReceipt(s.client, round, servers)
 }
 
-func (s *clientRun) CopyFound() {
+func (s *clientRun) CopyFound(bool) {
 	s.w.require(false, "promise 2: client %d takes its folder for a copy, and would keep its posts back", s.number)
 }
 

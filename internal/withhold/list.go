@@ -26,6 +26,13 @@ import (
 // File is the list's name, in a server's home folder or a mirror's folder.
 const File = "withheld.toml"
 
+// A list that begins with opening is whole only if it has closing too. Lists from older programs, and
+// lists that are written by hand, have neither.
+const (
+	opening = "# Keep the line that ends this list."
+	closing = "# End of the list."
+)
+
 type listFile struct {
 	Withheld []entry `toml:"withheld"`
 }
@@ -40,6 +47,13 @@ func parse(text []byte) (archive.Withheld, error) {
 	var file listFile
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file); err != nil {
 		return nil, err
+	}
+	hasEnd := bytes.Contains(text, []byte("\n"+closing))
+	if !hasEnd && bytes.HasPrefix(text, []byte(opening)) {
+		return nil, fmt.Errorf("it is cut short, for it lacks the line %q", closing)
+	}
+	if !hasEnd && file.Withheld == nil {
+		return nil, errors.New(`it is empty, and a list of no posts says "withheld = []"`)
 	}
 	list := archive.Withheld{}
 	for _, e := range file.Withheld {
@@ -57,7 +71,9 @@ func parse(text []byte) (archive.Withheld, error) {
 // Load reads a list. If there is no file, the list is empty.
 func Load(path string) (list archive.Withheld, err error) {
 	text, err := os.ReadFile(path)
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
+		return archive.Withheld{}, nil
+	} else if err == nil {
 		list, err = parse(text)
 	}
 	if err != nil {
@@ -75,8 +91,8 @@ func Save(path string, list archive.Withheld) error {
 	}
 	text, err := toml.Marshal(file)
 	if err == nil {
-		const header = "# Written by `lanternwall withhold`. Back it up: without it, these posts come back.\n"
-		err = durable.WriteFile(path, append([]byte(header), text...))
+		const header = opening + "\n# Written by `lanternwall withhold`. Back it up: without it, these posts come back.\n"
+		err = durable.WriteFile(path, []byte(header+string(text)+closing+"\n"))
 	}
 	if err != nil {
 		return fmt.Errorf("cannot write %s (%w): check the disk and its permissions", path, err)

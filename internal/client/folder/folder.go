@@ -145,6 +145,10 @@ type State struct {
 	Moves     [federation.Size]Move // zero for a server that has not been heard to move
 	Outbox    outbox.Outbox
 
+	// Inherited means that the outbox is from before servers remembered admissions, and that the client has
+	// not asked them about copies since.
+	Inherited bool
+
 	holders [federation.Size]holder // whose the Moves are; zeros in a file from before they were noted
 }
 
@@ -192,6 +196,9 @@ func (id *Identity) SealState(s *State) []byte {
 		plain[0] = 1
 		binary.BigEndian.PutUint32(plain[1:], s.Number)
 	}
+	if s.Inherited {
+		plain[0] |= 2
+	}
 	for i, m := range s.Moves {
 		slot := plain[movesOffset+i*moveSize:][:moveSize]
 		binary.BigEndian.PutUint64(slot, m.Version)
@@ -218,7 +225,8 @@ func (id *Identity) OpenState(file []byte) (*State, error) {
 	if err != nil {
 		return nil, errOutbox
 	}
-	s := &State{Confirmed: plain[0] == 1, Number: binary.BigEndian.Uint32(plain[1:]), Outbox: *box}
+	s := &State{Confirmed: plain[0]&1 != 0, Number: binary.BigEndian.Uint32(plain[1:]), Outbox: *box}
+	s.Inherited = plain[0]&2 != 0 || len(plain) == holdersOffset
 	for i := range s.Moves {
 		slot := plain[movesOffset+i*moveSize:][:moveSize]
 		address, url := slot[9:][:slot[8]], slot[urlOffset+1:][:slot[urlOffset]]

@@ -110,3 +110,16 @@ func TestAMoveLastsAsLongAsItsServer(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOlderOutboxStaysInheritedWhenItIsWrittenAgain(t *testing.T) {
+	id := example()
+	file := id.SealState(&State{Confirmed: true, Number: 7})
+	plain := must.Get(id.outboxCipher().Open(nil, nil, file[1:], []byte{version}))
+	older := must.Get(id.OpenState(id.outboxCipher().Seal([]byte{version}, nil, plain[:holdersOffset], []byte{version})))
+	if again := must.Get(id.OpenState(id.SealState(older))); !again.Inherited || !again.Confirmed || again.Number != 7 {
+		t.Errorf("inherited %v, confirmed %v, number %d", again.Inherited, again.Confirmed, again.Number)
+	}
+	if must.Get(id.OpenState(file)).Inherited {
+		t.Error("a new outbox is inherited")
+	}
+}

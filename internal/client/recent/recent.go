@@ -26,6 +26,9 @@ type Round struct {
 	Number uint64
 	Closed time.Time // to the second
 	Texts  []string  // empty for a post that is withheld
+
+	// Missed is not zero for a gap, which has no texts. The client lacks that many rounds, the last being Number.
+	Missed uint64
 }
 
 // A page is its serial number, and then each post's round, time, length and text.
@@ -33,8 +36,8 @@ const serialSize, postHeaderSize = 8, 8 + 8 + 1
 
 // No post begins with any of these bytes. withheldMarker stands for a withheld post. foundMarker
 // begins a text that was found later, which takes the place of a withheld post in its round.
-// countMarker comes before a round's posts, with their number in decimal.
-const withheldMarker, foundMarker, countMarker = "\xff", "\xfe", "\xfd"
+// countMarker comes before a round's posts, with their number in decimal. gapMarker stands for a gap, with its length.
+const withheldMarker, foundMarker, countMarker, gapMarker = "\xff", "\xfe", "\xfd", "\xfc"
 
 // maxRoundSize is what a round may take without overwriting its own start, wherever it begins.
 const maxRoundSize = (Pages - 1) * (PageSize - serialSize - postHeaderSize - record.MaxText)
@@ -60,7 +63,7 @@ type Ring struct {
 }
 
 // Add stores a round, unless the ring has all of that round or of a later one, or could not hold it.
-// Add returns the pages that have changed.
+// Of a round that it has, it takes the texts that were withheld. Add returns the pages that have changed.
 func (g *Ring) Add(r *record.Record) (changed []int) {
 	texts, size := []string{countMarker + strconv.Itoa(len(r.Posts))}, 0
 	for _, post := range r.Posts {
@@ -69,13 +72,29 @@ func (g *Ring) Add(r *record.Record) (changed []int) {
 	for _, text := range texts {
 		size += postHeaderSize + len(text)
 	}
-	if len(r.Posts) == 0 || size > maxRoundSize || len(g.Since(r.Number)) > 0 {
+	if len(r.Posts) == 0 || size > maxRoundSize {
 		return nil
+	}
+	if len(g.Since(r.Number)) > 0 {
+		return g.Fill(r)
 	}
 	for _, text := range texts {
 		changed = g.add(r, text, changed)
 	}
 	return changed
+}
+
+// Skip stores a gap, from round first until r, less what the ring has. A new reader begins at
+// round 0, and has missed nothing. Skip returns the pages that have changed.
+func (g *Ring) Skip(first uint64, r *record.Record) (changed []int) {
+	for _, kept := range g.Since(first) {
+		first = kept.Number + 1
+	}
+	if first == 0 || first >= r.Number {
+		return nil
+	}
+	last := &record.Record{Number: r.Number - 1, Closed: r.Closed}
+	return g.add(last, gapMarker+strconv.FormatUint(r.Number-first, 10), nil)
 }
 
 // Fill stores the texts that a kept round lacked. It returns the pages that have changed.
@@ -136,6 +155,10 @@ func (g *Ring) Since(from uint64) (rounds []Round) {
 					a = &attempt{Round: Round{Number: r.Number, Closed: r.Closed}}
 					a.count, _ = strconv.Atoi(rest) // the file is authenticated
 					attempts, latest[r.Number] = append(attempts, a), a
+				case marker == gapMarker:
+					missed, _ := strconv.ParseUint(rest, 10, 64)
+					gap := Round{Number: r.Number, Closed: r.Closed, Texts: []string{}, Missed: missed}
+					attempts = append(attempts, &attempt{Round: gap})
 				case a == nil:
 				case marker == withheldMarker:
 					a.gaps, a.Texts = append(a.gaps, len(a.Texts)), append(a.Texts, "")

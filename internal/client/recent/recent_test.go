@@ -111,3 +111,32 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
+
+// After a restart, a client verifies its last two rounds again, perhaps from another server.
+func TestAFullerCopyOfAKeptRoundFillsIt(t *testing.T) {
+	var g Ring
+	lacking := round(5, 2)
+	lacking.Posts[1] = record.Post{Withheld: &record.Notice{}}
+	g.Add(lacking)
+	g.Add(round(5, 2))
+	g.Add(lacking)
+	if kept := g.Since(0); len(kept) != 1 || kept[0].Texts[1] != round(5, 2).Posts[1].Text {
+		t.Errorf("it has %v", kept)
+	}
+}
+
+func TestAGapIsKeptOnceAndLeavesOutWhatTheRingHas(t *testing.T) {
+	var g, loaded Ring
+	for _, step := range [][2]uint64{{0, 5}, {6, 6}, {3, 20}, {3, 20}, {0, 30}} {
+		g.Skip(step[0], round(step[1], 1))
+		g.Add(round(step[1], 1))
+	}
+	loaded.Load(0, g.Snapshot(0))
+	var got [][2]uint64
+	for _, r := range loaded.Since(0) {
+		got = append(got, [2]uint64{r.Number, r.Missed})
+	}
+	if want := [][2]uint64{{5, 0}, {6, 0}, {19, 13}, {20, 0}, {29, 9}, {30, 0}}; !reflect.DeepEqual(got, want) {
+		t.Errorf("it has %v", got)
+	}
+}

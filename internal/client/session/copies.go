@@ -25,31 +25,52 @@ type copyFinder struct {
 	own      [2]receipt.Admission    // the last headers made, by round modulo 2
 	hasBuilt bool                    // in this session
 	found    bool                    // a copy has been found since the last header was made
+
+	// These end with the first header.
+	inherited bool            // as in Config, until a copy is found
+	emptyAt   time.Time       // when a lost outbox was begun anew, or zero
+	earlier   perServer[bool] // the report's admission is from before emptyAt
 }
 
 // onStatus believes in a copy once three servers report it. Even a stalled server counts,
 // because it can only be too far behind to know.
 func (c *copyFinder) onStatus(l *Link) {
 	*c.reports.of(l.peer) = l.status
+	*c.earlier.of(l.peer) = c.predatesOutbox(l.status)
 	if c.servers.count(c.reportsCopy) >= MinAgreeing {
 		if !c.found {
-			c.queue.CopyFound()
+			c.queue.CopyFound(c.servers.count(c.namesCopy) >= MinAgreeing)
 		}
+		c.inherited = false
 		c.found, c.reports, c.own = true, perServer[*wire.Status]{}, [2]receipt.Admission{}
 	}
+}
+
+// predatesOutbox reports whether a Status names a round that was already open when a lost outbox was begun
+// anew. The lost outbox accounts for such an admission. Two rounds are open at once.
+func (c *copyFinder) predatesOutbox(s *wire.Status) bool {
+	return !c.emptyAt.IsZero() && s.Last.Round+uint64(c.clock.now.Sub(c.emptyAt)/c.period) <= s.Next+1
 }
 
 // onBuild notes the header that the client has made for a round, if it made one.
 func (c *copyFinder) onBuild(round uint64, id receipt.SubmissionID) {
 	if c.queue.Unsent() > round {
 		c.own[round%2], c.hasBuilt, c.found = id.In(round), true, false
+		c.inherited, c.emptyAt = false, time.Time{}
 	}
 }
 
-// reportsCopy reports whether a server names an admission that was not this folder's.
+// reportsCopy reports whether a server names a copy, or cannot rule one out. It cannot if it knows of no
+// admission, and has published a round in which a copy of an inherited outbox could have been unremembered.
 func (c *copyFinder) reportsCopy(p *peer) bool {
 	report := *c.reports.of(p)
-	if report == nil || report.Last.Round == 0 {
+	return c.namesCopy(p) || c.inherited && report != nil && report.Last.Round == 0 && report.Next > c.queue.Unsent()
+}
+
+// namesCopy reports whether a server names an admission that was not this folder's.
+func (c *copyFinder) namesCopy(p *peer) bool {
+	report := *c.reports.of(p)
+	if report == nil || report.Last.Round == 0 || *c.earlier.of(p) {
 		return false
 	}
 	own := c.own[report.Last.Round%2]
@@ -57,9 +78,10 @@ func (c *copyFinder) reportsCopy(p *peer) bool {
 }
 
 // clears reports whether a server knows of no copy, and is recent enough to speak for the time before a round.
+// A round in which a lost outbox took part gets no second header.
 func (c *copyFinder) clears(p *peer, round uint64) bool {
 	report := *c.reports.of(p)
-	return report != nil && !report.Stalled && report.Next >= round-1 && !c.reportsCopy(p)
+	return report != nil && !report.Stalled && report.Next >= round-1 && report.Last.Round < round && !c.reportsCopy(p)
 }
 
 func (c *copyFinder) countClearing(round uint64) int {

@@ -22,8 +22,8 @@ type Queue interface {
 	// Settle hands over the result of each round that the client follows.
 	Settle(Result)
 	// CopyFound says that another copy of the folder has taken part. It may have published any post
-	// that is now waiting.
-	CopyFound()
+	// that is now waiting. Unless it is proved, servers only cannot rule that out.
+	CopyFound(proved bool)
 }
 
 // A Result is a verified record, with what it means for the client's submission.

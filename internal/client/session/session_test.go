@@ -43,7 +43,7 @@ func (s *testSession) Dial(*Link, int) Socket      { return nopSocket{} }
 func (s *testSession) Unused() uint64              { return s.unused }
 func (s *testSession) Unsent() uint64              { return s.unused }
 func (s *testSession) Saved(uint64, uint32, []int) {}
-func (s *testSession) CopyFound()                  {}
+func (s *testSession) CopyFound(bool)              {}
 func (s *testSession) Settle(Result)               {}
 func (s *testSession) Build(round uint64, _ record.Terms, _ time.Time, _ uint32) (*submission.Submission, error) {
 	s.unused = round + 1
@@ -134,6 +134,7 @@ func TestAnUpdateChainedToAnUnknownRoundIsNoFault(t *testing.T) {
 	for range 6 {
 		s.publish(period)
 	}
+	s.follower.catchUpUntil = s.clock.now // a reader skips only after that
 	s.fromFirst(&wire.Status{Standing: federation.Enrolled, Next: 8})
 	source := update.NewSource(s.fed, s.log.Rounds[6], false)
 	s.fromFirst(source.Message(s.log.Rounds[5].Brief(s.fed), wire.Posts))

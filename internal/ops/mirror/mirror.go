@@ -37,6 +37,8 @@ type Mirror struct {
 	withheld       archive.Withheld // that list, as it was at Open
 	unlock         func()
 
+	saved *federation.Federation // as last written by copyRounds, which alone uses this
+
 	mu       sync.Mutex
 	complete time.Time // when the servers last said that there is no later round
 }
@@ -124,7 +126,7 @@ func (m *Mirror) copyRounds(ctx context.Context, reader *bulletin.Reader, log *s
 			log.Error("copying no more rounds", "error", err)
 			return nil
 		} else if err != nil {
-			return err
+			return errors.Join(err, m.saveFederation(reader.Federation()))
 		}
 		if err := m.store(reader.Federation(), round); err != nil {
 			log.Error("cannot store a round; will try again", "round", round.Number, "error", err)
@@ -200,13 +202,26 @@ func (m *Mirror) upToDate() bool { return m.age() < answerLife }
 // store writes the file of a new era before any of that era's rounds, which could not be
 // read back without the file.
 func (m *Mirror) store(fed *federation.Federation, round *record.Round) error {
+	if err := m.saveFederation(fed); err != nil {
+		return err
+	}
 	if fed.Era() > m.archive.Federation().Era() {
-		if err := durable.WriteFile(m.federationPath, fed.Marshal()); err != nil {
-			return err
-		}
 		if err := m.archive.Learn(fed); err != nil {
 			return err
 		}
 	}
 	return m.archive.Append(round)
+}
+
+// saveFederation keeps the eras and the moves that the mirror has learned. After a restart, the
+// addresses in the operator's file may all be out of use.
+func (m *Mirror) saveFederation(fed *federation.Federation) error {
+	if fed == m.saved {
+		return nil
+	}
+	if err := durable.WriteFile(m.federationPath, fed.Marshal()); err != nil {
+		return err
+	}
+	m.saved = fed
+	return nil
 }

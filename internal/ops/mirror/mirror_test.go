@@ -105,3 +105,20 @@ func TestAMirrorSaysWhenItHasEveryRound(t *testing.T) {
 		t.Errorf("its last words were %q", last)
 	}
 }
+
+func TestAMirrorRemembersThatAServerHasMoved(t *testing.T) {
+	fed := federationtest.New(federationtest.Options{})
+	const url = "http://127.0.0.1:1"
+	moved, dir := fed.Moved(3, federationtest.Addresses{URL: url}), t.TempDir()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, known := range []*federationtest.Federation{moved, fed} {
+		m, l := must.Get(mirror.Open(dir, fed.Federation)), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+		reader := bulletin.NewReader(known.Federation, url)
+		must.Get(0, m.Run(ctx, reader, l, slog.New(slog.DiscardHandler)))
+		must.Get(0, m.Close())
+		if got := reader.Federation().Server(3).URL; got != url {
+			t.Errorf("it looks for the server at %s", got)
+		}
+	}
+}

@@ -115,7 +115,7 @@ func changeProgress(s *health.Status, wanted health.ChangeStatus) (sentence stri
 			return fmt.Sprintf("Not counted: another change has carried (%s). Vote again once round %d is out.",
 				describeChange(c), c.FirstRound), true
 		case same && slices.Contains(c.Servers, s.Server):
-			return fmt.Sprintf("Voted that %s: %d of the %d votes it needs. Each lasts a week, and cannot be taken back.",
+			return fmt.Sprintf("Voted that %s: %d of the %d votes it needs. Each lasts a week from when it was first cast, and cannot be renewed or taken back.",
 				describeChange(c), len(c.Servers), federation.Quorum), true
 		}
 	}

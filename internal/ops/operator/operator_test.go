@@ -41,6 +41,9 @@ func TestAdvice(t *testing.T) {
 		change func(*health.Status)
 	}{
 		{"All is well", 0, func(*health.Status) {}},
+		{"but this server listens at :7500", 1, func(s *health.Status) { s.ListensAt, s.Announces = ":7500", "a.example:7401" }},
+		{"All is well", 0, func(s *health.Status) { s.ListensAt, s.Announces, s.Connections = ":7500", "a.example:7401", 1 }},
+		{"All is well", 0, func(s *health.Status) { s.ListensAt, s.Announces = "[::]:7401", "a.example:7401" }},
 		{"Round 9 was aborted because too few", 1, func(s *health.Status) { s.CrowdTooSmall = true }},
 		{"Version: v1.1.0\n", 0, func(s *health.Status) { s.Build = "v1.1.0" }},
 		{"ok         v1.0.0\n", 0, func(s *health.Status) { s.Peers[0].Build = "v1.0.0" }},

@@ -32,7 +32,7 @@ func VoteToRemove(ctx context.Context, home, newsroom string, serial uint32) (st
 		if i < 0 || !slices.Contains(s.Removals[i].Servers, s.Server) {
 			return "", false
 		}
-		return fmt.Sprintf("Voted to remove the member who joined with invitation %d of %s: %d of the %d votes it needs. Each lasts a week.",
+		return fmt.Sprintf("Voted to remove the member who joined with invitation %d of %s: %d of the %d votes it needs. Each lasts a week from when it was first cast, and cannot be renewed.",
 			serial, n.Name, len(s.Removals[i].Servers), federation.Quorum), true
 	}
 	vote := ledger.RemovalVote{Newsroom: [32]byte(n.Newsroom), Serial: serial, Expires: v.expiry()}

@@ -51,6 +51,11 @@ func Assess(s *health.Status) Report {
 		r.advise("HTTPS has no new certificate, because %s. The server tries again by itself, or at once if you restart it.",
 			sanitize.Text(s.HTTPSProblem))
 	}
+	// A client that has got through shows that the port is forwarded.
+	if s.Connections == 0 && portIn(s.ListensAt) != portIn(s.Announces) {
+		r.advise("Clients are told to come to %s, but this server listens at %s, and has none. Make the ports under [listen] in server.toml match your card, or forward them.",
+			sanitize.Text(s.Announces), sanitize.Text(s.ListensAt))
+	}
 	r.assessPeers()
 	r.assessChanges()
 	for _, p := range s.NewsroomMotions {
@@ -74,6 +79,8 @@ func Assess(s *health.Status) Report {
 	}
 	return r
 }
+
+func portIn(address string) string { return address[strings.LastIndex(address, ":")+1:] }
 
 func (r *Report) advise(format string, args ...any) {
 	r.Advice = append(r.Advice, fmt.Sprintf(format, args...))

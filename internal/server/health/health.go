@@ -55,6 +55,9 @@ type Status struct {
 
 	LogAheadSeconds int64 `json:"log_ahead_seconds,omitempty"` // of this server's clock, if that is over ledger.MaxClockLead
 
+	ListensAt string `json:"listens_at,omitempty"` // for clients
+	Announces string `json:"announces,omitempty"`  // the address that clients are told
+
 	HTTPSProblem string `json:"https_problem,omitempty"` // why the last attempt to get a certificate failed
 
 	Era            int            `json:"era"` // how many times the federation has changed

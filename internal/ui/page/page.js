@@ -146,6 +146,9 @@ function showRounds() {
   for (const round of rounds.toReversed()) {
     const posts = round.posts.filter((_, i) => words.every((word) => round.searchable[i].includes(word)));
     if (posts.length > 0 && found < postsShown) sections.push(showRound(round, posts.slice(0, postsShown - found)));
+    if (round.missed && found < postsShown) {
+      sections.push(element("p", "card notice", say("read.gap", round.number - round.missed + 1, round.number)));
+    }
     found += posts.length;
   }
   $("#rounds").replaceChildren(...sections);

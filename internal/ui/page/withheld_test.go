@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 	"github.com/lanternwall/lanternwall/internal/ui/page/view"
+	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
 
@@ -41,4 +42,24 @@ func TestAFoundTextReplacesItsNoticeInAnOpenTab(t *testing.T) {
 	shows(`/withholds this post.*second$/`)
 	v.Apply(client.Event{Kind: client.Filled, Record: &whole.Record})
 	shows(`/^(?!.*withholds).*firstsecond$/`)
+}
+
+func TestThePageNamesTheRoundsThatItLacks(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	tab := browsertest.Open(t)
+	fed, v := federationtest.New(federationtest.Options{}), view.New(view.Options{})
+	cfg := client.Config{Folder: new(client.Memory), Read: true}
+	check(t, client.Create(cfg, fed.Federation, fed.Invite(1)))
+	v.Attach(must.Get(client.Open(cfg)))
+	server := httptest.NewUnstartedServer(nil)
+	server.Config.Handler = handler(v, server.Listener.Addr().String(), "secret")
+	server.Start()
+	defer server.Config.Close()
+
+	v.Apply(client.Event{Kind: client.Verified, Round: 40, Skipped: 30, Record: &record.Record{Number: 40}})
+	browsertest.Do(t, tab, chromedp.Navigate(server.URL+"/secret/"))
+	for !browsertest.Eval[bool](t, tab, `$("#rounds").textContent.includes("Rounds 10 to 39 are missing")`) { // the tab has a time limit
+		time.Sleep(50 * time.Millisecond)
+	}
 }

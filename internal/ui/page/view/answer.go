@@ -162,6 +162,7 @@ type round struct {
 	Number uint64   `json:"number"`
 	Closed int64    `json:"closed"` // Unix milliseconds
 	Posts  []string `json:"posts"`
+	Missed uint64   `json:"missed,omitempty"` // as in [client.KeptRound]
 }
 
 func (v *View) rounds(from uint64) []round {
@@ -173,7 +174,7 @@ func (v *View) rounds(from uint64) []round {
 		for i, text := range r.Texts {
 			r.Texts[i] = sanitize.Text(text)
 		}
-		rounds = append(rounds, round{r.Number, r.Closed.UnixMilli(), r.Texts})
+		rounds = append(rounds, round{r.Number, r.Closed.UnixMilli(), r.Texts, r.Missed})
 		posts += len(r.Texts)
 		if posts >= postsPerReply {
 			break

@@ -19,6 +19,14 @@ function show() {
   notice.hidden = true;
 }
 
+// The heading calls the rounds the newest only while the server does.
+const heading = live().querySelector("h1").textContent;
+function vouch(sure) {
+  for (const rendering of [live(), pending]) {
+    if (rendering) rendering.querySelector("h1").textContent = sure ? heading : rendering.dataset.behind;
+  }
+}
+
 async function follow() {
   for (;;) {
     try {
@@ -26,11 +34,13 @@ async function follow() {
       const poll = await fetch(`/api/v1/rounds/${next}.bin?wait=25`, { method: "HEAD", cache: "no-store" });
       if (!poll.ok) await sleep(2000 + 3000 * Math.random());
       const page = await fetch(location.pathname + location.search, { cache: "no-cache" });
+      vouch(page.ok);
       if (page.ok) {
         pending = new DOMParser().parseFromString(await page.text(), "text/html").getElementById("live");
         show();
       }
     } catch {
+      vouch(false);
       await sleep(5000);
     }
     do await sleep(500); while (document.hidden);

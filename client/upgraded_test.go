@@ -1,0 +1,125 @@
+package client_test
+
+import (
+	"crypto/ed25519"
+	"io/fs"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/internal/client/folder"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// inherit makes the folder's outbox one from before the upgrade, and has servers forget its admissions.
+func (w *testFederation) inherit() {
+	id := must.Get(folder.OpenIdentity(must.Get(w.folder.ReadFile(folder.IdentityFile)), ""))
+	state := must.Get(id.OpenState(must.Get(w.folder.ReadFile(folder.OutboxFile))))
+	state.Inherited = true
+	w.folder.Memory.WriteFile(folder.OutboxFile, id.SealState(state))
+	w.set(hidesCopy, everyone...)
+}
+
+func TestAFolderRestoredAfterTheUpgradePublishesNothingTwice(t *testing.T) {
+	t.Parallel()
+	simulateBoth(t, period, 1, func(w *testFederation) {
+		w.changeNonces()
+		w.restoreAfter(6, 0.05, true)
+		w.inherit()
+		w.until(9, 0.05)
+		w.run()
+		w.stop() // before any server has answered, and with a write
+		w.run()
+		w.until(13, 0.05)
+		w.wantPublished("once", 4)
+		w.wantKept(client.Copied)
+
+		w.post("new") // the question is asked once
+		w.stop()
+		w.until(16, 0.05)
+		w.run()
+		w.until(19, 0.05)
+		if len(w.published("new")) != 1 {
+			t.Errorf("a later post is held too:%s", w.eventLog())
+		}
+	})
+}
+
+func TestAFolderThatMissedNoRoundAtTheUpgradeSendsItsPost(t *testing.T) {
+	t.Parallel()
+	factored.simulate(t, period, 1, func(w *testFederation) {
+		w.run()
+		w.until(3, 0.9)
+		w.post("once")
+		w.stop()
+		w.inherit()
+		w.until(4, 0.05)
+		w.run()
+		w.until(6, 0.05)
+		w.wantPublished("once", 4)
+	})
+}
+
+// A folderWithout cannot read a file, as if it had been deleted.
+type folderWithout struct {
+	client.Folder
+	name string
+}
+
+func (f *folderWithout) ReadFile(name string) ([]byte, error) {
+	if name == f.name {
+		return nil, fs.ErrNotExist
+	}
+	return f.Folder.ReadFile(name)
+}
+
+func TestADeletedOutboxIsNotTakenForACopy(t *testing.T) {
+	t.Parallel()
+	for _, back := range []struct {
+		round uint64
+		share float64
+	}{{4, 0.7}, {5, 0.05}, {9, 0.05}} {
+		factored.simulate(t, period, 1, func(w *testFederation) {
+			w.run()
+			w.until(4, 0.65)
+			w.stop()
+			w.until(back.round, back.share)
+			w.runFrom(&folderWithout{w.folder, folder.OutboxFile})
+			w.post("new")
+			w.until(12, 0.05)
+			if len(w.published("new")) != 1 || strings.Contains(w.eventLog(), "kept") {
+				t.Errorf("back at %v:%s", back, w.eventLog())
+			}
+		})
+	}
+}
+
+// The new outbox is copied while its client is cut off, and the copy publishes the post.
+func TestACopyOfAnOutboxThatWasBegunAnewIsFound(t *testing.T) {
+	t.Parallel()
+	factored.simulate(t, period, 1, func(w *testFederation) {
+		w.changeNonces()
+		w.autosaves = true
+		offline := w.canGoDeaf()
+		offline.Store(true)
+		w.until(3, 0.05)
+		w.runFrom(&folderWithout{w.folder, folder.OutboxFile})
+		w.post("once")
+		w.until(6, 0.05)
+		stop := w.runCopy()
+		w.until(7, 0.05)
+		stop()
+		offline.Store(false)
+		w.until(14, 0.05)
+		w.wantPublished("once", 6)
+		w.wantKept(client.Copied)
+	})
+}
+
+func (w *testFederation) canGoDeaf() *atomic.Bool {
+	offline := new(atomic.Bool)
+	w.hooks.Conn = func(_ int, _ ed25519.PrivateKey, conn wire.Conn) wire.Conn { return deafConn{conn, offline} }
+	return offline
+}

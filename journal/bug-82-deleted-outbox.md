@@ -1,0 +1,24 @@
+# A deleted outbox is not taken for a copied folder
+
+## How it showed
+
+A tester of the clients deleted `outbox`, as the guide says for a damaged one. A post typed seconds later was kept, because "another copy may have published it".
+
+## Cause
+
+A new outbox has used no round, so the member's own last admission looked like a copy's.
+
+## Fix
+
+A client that starts without an outbox disregards an admission to a round that was open by then. It makes no header for that round. A later admission still proves a copy.
+
+We did not spare all posts that were written since the start. A folder can be copied while its client runs, and the copy can publish those.
+
+## Cost
+
+The client may sit out one round. A copy that is made and admitted within about two rounds of that start is not noticed.
+If the client is restarted before its first round, it still asks, because its outbox then looks like any old one.
+
+## Test
+
+`TestADeletedOutboxIsNotTakenForACopy`. `TestACopyOfAnOutboxThatWasBegunAnewIsFound` shows that a later copy is still found.

@@ -1,0 +1,21 @@
+# A fuller copy of a kept round replaces its notices
+
+## How it showed
+
+A tester suspected it by reading, and the test below showed it. A reader that restarted just after a withheld copy kept the notice, though it then got the whole round.
+
+## Cause
+
+`Ring.Add` ignored a round that it had. No search began, since the new copy lacked nothing.
+
+## Fix
+
+`Ring.Add` takes the missing texts from such a copy.
+
+## Cost
+
+None. A restart still ends the search for a text that is older than the two rounds which are verified again.
+
+## Test
+
+`TestAFullerCopyOfAKeptRoundFillsIt`.
