@@ -130,6 +130,7 @@ type Client struct {
 
 	lastWrite   *outboxWrite // the latest write that was begun
 	buildCutOff time.Time    // of the next round that will be built; zero if none is known
+	buildRound  uint64       // that round
 	withdrawn   []uint64     // the posts in the queue that have had their Withdrawn event
 	autosaveErr error
 }

@@ -160,6 +160,20 @@ func (c *Client) Waiting() (queue []Waiting) {
 	return queue
 }
 
+// Leaving returns the post that the coming upload is due to take, or zero. That round's cut-off has
+// passed, so [Client.Cancel] cannot keep the post out of it. The post stays behind if the client sits
+// the round out, or if a crowded round does not draw it.
+func (c *Client) Leaving() PostID {
+	c.mu.Lock()
+	box, round, cutOff := c.state.Outbox, c.buildRound, c.buildCutOff
+	c.mu.Unlock()
+	now := time.Now()
+	if now.Before(cutOff) || cutOff.IsZero() || round < box.Unused() {
+		return 0
+	}
+	return PostID(box.Take(outbox.NextRound{Round: round, Chance: 1, CutOff: cutOff, Now: now}).ID) // from a copy
+}
+
 func random() uint64 {
 	var b [8]byte
 	rand.Read(b[:])

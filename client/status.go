@@ -76,7 +76,7 @@ func (c *Client) updateStatus(s session.Status) {
 		Round: s.Round, Terms: s.Terms, UploadAt: s.UploadAt, CutOff: s.CutOff,
 		Crowd: s.Crowd, ClockError: s.ClockError,
 	}
-	c.buildCutOff = s.BuildCutOff
+	c.buildCutOff, c.buildRound = s.BuildCutOff, s.BuildRound
 	if c.status.differsFrom(old) {
 		c.events.add(Event{Kind: Changed})
 	}

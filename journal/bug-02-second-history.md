@@ -38,6 +38,8 @@ The note also left out the server's own height. So a server with no mark, one bl
 Take two stories. In the first, servers 1 and 2 die for good, and the other five lose power. In the second, 1 to 5 go on and publish a round. Then all stop, and the whole machines of 3, 4 and 5 go back to that earlier moment.
 Servers 3 to 7 hold the same bytes in both. If 1 and 2 are down and no client connects, they also receive the same messages. They must start in the first story, so they start in the second. No rule can prevent that.
 
+One such machine is enough, if the other two were restored from the guide's backup. They know that they are lost, but take it and the two that were away for three sound servers.
+`TestOneRolledBackMachineReleasesNoRestoredServer` shows that in the rule for starting. It was not played with real servers.
 Old data beside a read-only home is the same case. So are five homes restored from backups, beside two servers that were away: all seven are heard, and the best log is an old one.
 A copy of a whole home from before its first start has the permit. Five such copies look like a founding with two servers missing. The backup in the guide has no permit.
 A second history that was far ahead could replace a true ledger by snapshot. That is [bug 54](bug-54-snapshot-of-a-fork.md).

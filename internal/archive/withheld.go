@@ -61,6 +61,7 @@ type roundGaps struct {
 	first      []Gap // at most MaxGaps
 	total      int
 	needsFetch bool // the round lacks a text that is not withheld here
+	unlisted   int  // how many such texts
 }
 
 // Wanted returns the rounds that are damaged, or lack a text which is not withheld here, oldest first.
@@ -77,12 +78,27 @@ func (a *Archive) Wanted() (rounds []uint64) {
 	return rounds
 }
 
+// A Lack says how much of a round is wanted. A source that could not help with one Lack may help with another.
+type Lack struct {
+	damaged bool
+	texts   int
+}
+
+// Lack returns how much of round n is wanted.
+func (a *Archive) Lack(n uint64) Lack {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return Lack{a.damaged[n], a.gaps[n].unlisted}
+}
+
 // gapsIn returns which texts r lacks.
 func gapsIn(r *record.Round) (gaps roundGaps) {
 	for i, post := range r.Posts {
 		if notice := post.Withheld; notice != nil {
 			gaps.total++
-			gaps.needsFetch = gaps.needsFetch || notice.Reason == ""
+			if notice.Reason == "" {
+				gaps.needsFetch, gaps.unlisted = true, gaps.unlisted+1
+			}
 			if len(gaps.first) < MaxGaps {
 				gaps.first = append(gaps.first, Gap{r.Number, i + 1, notice.Reason})
 			}

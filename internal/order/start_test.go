@@ -436,3 +436,18 @@ func TestOnlyFiveSignaturesProveASecondHistory(t *testing.T) {
 		cancel()
 	}
 }
+
+// Two servers were away, and two are down. One machine has gone back whole, and two have been
+// restored from the guide's backup. Those two take the three old disks for sound ones.
+func TestOneRolledBackMachineReleasesNoRestoredServer(t *testing.T) {
+	knownbug.Mark(t, "machines-rolled-back")
+	reports := []peerReport{{report: report{lost: true}, peer: 5}}
+	for _, peer := range []int{3, 6, 7} {
+		reports = append(reports, peerReport{report: report{commit: &types.Commit{Height: 9}}, peer: peer})
+	}
+	s := start{self: 4, lost: true, patience: time.Minute}
+	s.observe(0, reports, 0)
+	if s.observe(9, reports, time.Hour); s.obstacle() == nil {
+		t.Error("it signs after block 9, though it had signed later ones")
+	}
+}

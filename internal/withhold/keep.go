@@ -69,13 +69,17 @@ func FetchMissing(ctx context.Context, a *archive.Archive, fetch func(context.Co
 	type retryState struct {
 		retryAt time.Time
 		backoff time.Duration
+		lack    archive.Lack // when the server was last asked
 	}
 	var retries map[uint64]retryState
 	for wait.Sleep(ctx, pollInterval) {
 		previous := retries
 		retries = map[uint64]retryState{}
 		for _, n := range a.Wanted() {
-			retries[n] = previous[n]
+			lack := a.Lack(n)
+			if previous[n].lack == lack {
+				retries[n] = previous[n]
+			}
 			if time.Now().Before(retries[n].retryAt) || ctx.Err() != nil {
 				continue
 			}
@@ -84,7 +88,7 @@ func FetchMissing(ctx context.Context, a *archive.Archive, fetch func(context.Co
 				limit = maxBackoff
 			}
 			backoff := min(max(2*retries[n].backoff, pollInterval), limit)
-			retries[n] = retryState{time.Now().Add(backoff), backoff}
+			retries[n] = retryState{time.Now().Add(backoff), backoff, lack}
 		}
 	}
 }

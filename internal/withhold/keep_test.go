@@ -3,6 +3,9 @@ package withhold
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,4 +45,45 @@ func TestAServerThatWasAwayIsSoonAskedForATextAgain(t *testing.T) {
 			t.Errorf("ten seconds after the server came back it wants %v; one that withholds was asked %d times", a.Wanted(), asked)
 		}
 	})
+}
+
+// The other server lacks the first text, so it is seldom asked. But it has the second.
+func TestARoundThatLacksMoreIsAskedForAtOnce(t *testing.T) {
+	for name, undo := range map[string]bool{"undo": true, "damage": false} {
+		synctest.Test(t, func(t *testing.T) {
+			secrets, dir := federationtest.New(federationtest.Options{}), t.TempDir()
+			log, a := recordtest.New(secrets), must.Get(archive.Open(dir, secrets.Federation))
+			defer a.Close()
+			other := log.Without(log.Publish("one", "two"), "a court order", 1)
+			must.Get(0, a.Append(other))
+			n := other.Number
+			for range 16 { // so that it is read from the disk
+				must.Get(0, a.Append(log.Publish("later")))
+			}
+			if undo {
+				must.Get(0, a.Withhold(archive.Withheld{{Round: n, Post: 2}: "a complaint"}))
+			}
+			ctx, cancel := context.WithCancel(t.Context())
+			done := make(chan struct{})
+			go func() {
+				FetchMissing(ctx, a, func(context.Context, uint64) (*record.Round, error) { return other, nil })
+				close(done)
+			}()
+			time.Sleep(3*time.Hour + pollInterval/2)
+			if undo {
+				must.Get(0, a.Withhold(nil))
+			} else {
+				must.Get(0, os.WriteFile(filepath.Join(dir, "apart", fmt.Sprint(n)), []byte("damaged"), 0o600))
+				if _, err := a.Bytes(n); err == nil {
+					t.Error("the round is not damaged")
+				}
+			}
+			time.Sleep(10 * time.Second)
+			cancel()
+			<-done
+			if b, err := a.Bytes(n); err != nil || must.Get(record.ParseRound(b)).Posts[1].Withheld != nil {
+				t.Errorf("ten seconds after the %s, the second text is not back (%v)", name, err)
+			}
+		})
+	}
 }

@@ -16,13 +16,19 @@ type clock struct {
 	now       time.Time     // when this step began
 	wall      time.Time     // the machine's date and time at now
 	offset    time.Duration // the federation's time less the machine's, as clockSync finds it
+	slip      time.Duration // how far wall has moved against now, since the offset was last doubted for that
 	wakeAt    time.Time     // the earliest time that a rule of this step waits for
 	resumedAt time.Time     // when the client last found that it had slept, or been frozen
 }
 
 // advance begins a step. It reports whether the machine has slept, or its clock has been set.
 func (c *clock) advance(t Time) (jumped bool) {
-	jumped = (t.Wall.Sub(c.wall) - t.Monotonic.Sub(c.now)).Abs() > c.longTimeout
+	step := t.Wall.Sub(c.wall) - t.Monotonic.Sub(c.now)
+	if jumped = step.Abs() > c.longTimeout; jumped {
+		c.slip = 0
+	} else {
+		c.slip += step
+	}
 	if jumped || t.Monotonic.Sub(c.wakeAt) > c.longTimeout {
 		c.resumedAt = t.Monotonic
 	}

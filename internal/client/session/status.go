@@ -18,9 +18,9 @@ type Status struct {
 	UploadAt, CutOff  time.Time
 	ClockError        time.Duration
 
-	// BuildCutOff is not public. It is the cut-off that [Queue.Build] will be given for the
-	// round of UploadAt.
+	// These are not public. They are what [Queue.Build] will be given for the round of UploadAt.
 	BuildCutOff time.Time
+	BuildRound  uint64
 }
 
 // A reporter makes the session's Status from the other parts.
@@ -62,7 +62,7 @@ func (r *reporter) status() Status {
 		if round != nil && !r.clock.due(r.schedule.deadlineOf(round)) {
 			s.Round, s.Terms = round.number, round.terms
 			if !r.uploader.mayHaveBuilt(round.number) {
-				s.UploadAt, s.BuildCutOff = round.uploadAt, r.schedule.cutOffOf(round)
+				s.UploadAt, s.BuildCutOff, s.BuildRound = round.uploadAt, r.schedule.cutOffOf(round), round.number
 			}
 		}
 	}

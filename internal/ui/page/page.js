@@ -124,10 +124,12 @@ function showPosts() {
     setText($(".post", item), post.text);
     $(".post", item).hidden = !post.text;
     // A post leaves the queue, or is no longer kept, a moment before its step is known.
-    if (post.text && (post.hold || step !== "kept") || ended) {
+    if (post.late && !["sent", "saved"].includes(step) && ["", "crowd", "newcomer", "offline"].includes(post.hold)) {
+      setText($(".step", item), say("step.leaving"));
+    } else if (post.text && (post.hold || step !== "kept") || ended) {
       setText($(".step", item), post.hold ? say(`hold.${post.hold}`, number(figure)) : say(`step.${step}`));
     }
-    setText($(".cancel", item), say("mine.cancel"));
+    setText($(".cancel", item), say(post.late ? "mine.once" : "mine.cancel"));
     $(".cancel", item).hidden = stopped || !post.text || ["cancelling", "erasing", "late"].includes(post.hold);
     const kept = item.classList.toggle("kept", ["voided", "copied"].includes(post.hold));
     setText($(".again", item), say("mine.again"));

@@ -89,7 +89,20 @@ func Cancel(ctx context.Context, dir string, progress func(string)) error {
 	if err := c.call(http.MethodPost, "cancel", "", &cancelled); err != nil {
 		return err
 	}
-	// All are watched at once, because the client soon forgets a post that has ended.
+	posts := make([]view.Post, len(cancelled.IDs))
+	for i, id := range cancelled.IDs {
+		posts[i].ID = id
+	}
+	ends, err := c.watchAll(posts, progress)
+	if slices.Contains(ends, client.Published) {
+		return errors.New("too late: a post had already left, and has been published")
+	}
+	return err
+}
+
+// watchAll reports the steps that come after those in posts, and returns each post's last.
+// All are watched at once, because the client soon forgets a post that has ended.
+func (c *apiClient) watchAll(posts []view.Post, progress func(string)) ([]client.Kind, error) {
 	var watching sync.WaitGroup
 	var printing sync.Mutex
 	say := func(sentence string) {
@@ -98,15 +111,12 @@ func Cancel(ctx context.Context, dir string, progress func(string)) error {
 		progress(sentence)
 	}
 	describe := func(_ string, step client.Kind) string { return stepTexts[step] }
-	ends, errs := make([]client.Kind, len(cancelled.IDs)), make([]error, len(cancelled.IDs))
-	for i, id := range cancelled.IDs {
-		watching.Go(func() { ends[i], errs[i] = c.watch(id, say, describe) })
+	ends, errs := make([]client.Kind, len(posts)), make([]error, len(posts))
+	for i, p := range posts {
+		watching.Go(func() { ends[i], errs[i] = c.watchFrom(p.Dropped+len(p.Steps), p.ID, say, describe) })
 	}
 	watching.Wait()
-	if slices.Contains(ends, client.Published) {
-		return errors.New("too late: a post had already left, and has been published")
-	}
-	return cmp.Or(errs...)
+	return ends, cmp.Or(errs...)
 }
 
 // A Decision is what an owner wants done with a kept post.
@@ -142,28 +152,22 @@ func Review(ctx context.Context, dir string, ask func(text, why string) (Decisio
 		}
 	}
 	var decided []view.Post
+	var failed error
 	for i, p := range kept {
 		if decisions[i] == Keep {
 			continue
 		}
 		target := map[Decision]string{SendAgain: "again", Erase: "cancel"}[decisions[i]]
 		if err := c.call(http.MethodPost, target, p.ID, new(view.Reply)); err != nil {
-			return err
-		}
-		decided = append(decided, p)
-	}
-	for _, p := range decided {
-		earlier := len(p.Steps)
-		fromNow := func(sentence string) {
-			if earlier--; earlier < 0 {
-				progress(sentence)
-			}
-		}
-		if _, err := c.watch(p.ID, fromNow, func(_ string, step client.Kind) string { return stepTexts[step] }); err != nil {
-			return err
+			err = fmt.Errorf("post %d of %d: %w", i+1, len(kept), err)
+			progress(err.Error()) // now, because the others may take an hour
+			failed = errors.Join(failed, err)
+		} else {
+			decided = append(decided, p)
 		}
 	}
-	return nil
+	_, err = c.watchAll(decided, progress)
+	return errors.Join(failed, err)
 }
 
 var stepTexts = map[client.Kind]string{
@@ -203,7 +207,14 @@ func (c *apiClient) describe(id string, step client.Kind) string {
 func (c *apiClient) watch(
 	id string, progress func(string), describe func(id string, step client.Kind) string,
 ) (client.Kind, error) {
-	printed, trouble, hold := 0, "", view.Hold("")
+	return c.watchFrom(0, id, progress, describe)
+}
+
+// watchFrom is watch for a post of which some steps have been printed.
+func (c *apiClient) watchFrom(
+	printed int, id string, progress func(string), describe func(id string, step client.Kind) string,
+) (client.Kind, error) {
+	trouble, hold := "", view.Hold("")
 	for version := uint64(0); ; {
 		var s view.State
 		if c.call(http.MethodGet, fmt.Sprint("state?since=", version), "", &s) != nil {
@@ -218,8 +229,8 @@ func (c *apiClient) watch(
 			if p.ID != id {
 				continue
 			}
-			for ; printed < len(p.Steps); printed++ {
-				step := p.Steps[printed]
+			for printed = max(printed, p.Dropped); printed < p.Dropped+len(p.Steps); printed++ {
+				step := p.Steps[printed-p.Dropped]
 				progress(describe(id, step))
 				if step == client.Published || step == client.Cancelled {
 					return step, nil

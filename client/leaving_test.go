@@ -1,0 +1,45 @@
+package client_test
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/ui/page/view"
+)
+
+// Two posts wait. At each moment around the cut-off, both are cancelled.
+func TestThePageOffersCancelJustWhileItWorks(t *testing.T) {
+	t.Parallel()
+	leaving := 0
+	for moment := 0.05; moment < 0.7; moment += 0.05 {
+		withPage.simulate(t, period, 1, func(w *testFederation) {
+			w.run()
+			w.until(3, 0)
+			w.post("first")
+			w.post("second")
+			w.until(3, moment)
+
+			v := view.New(view.Options{})
+			v.Attach(w.client)
+			var s view.State
+			_, reply := v.Answer(t.Context(), "GET", "state", nil)
+			must.Get(0, json.Unmarshal(reply, &s))
+			v.Answer(t.Context(), "POST", "cancel", nil)
+			time.Sleep(4 * period)
+			for _, p := range s.Posts {
+				if rounds := w.published(p.Text); p.Late != (len(rounds) > 0) {
+					t.Errorf("at %.2f of the period the page has %+v, and after Cancel the post is in rounds %v", moment, p, rounds)
+				}
+				if p.Late && p.Steps[len(p.Steps)-1] == client.Queued {
+					leaving++
+				}
+			}
+		})
+	}
+	if leaving == 0 {
+		t.Error("no moment fell between the cut-off and the upload")
+	}
+}
