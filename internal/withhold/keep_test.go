@@ -50,7 +50,7 @@ func TestAServerThatWasAwayIsSoonAskedForATextAgain(t *testing.T) {
 // The other server lacks the first text, so it is seldom asked. But it has the second.
 func TestARoundThatLacksMoreIsAskedForAtOnce(t *testing.T) {
 	for name, undo := range map[string]bool{"undo": true, "damage": false} {
-		synctest.Test(t, func(t *testing.T) {
+		test := func(t *testing.T) {
 			secrets, dir := federationtest.New(federationtest.Options{}), t.TempDir()
 			log, a := recordtest.New(secrets), must.Get(archive.Open(dir, secrets.Federation))
 			defer a.Close()
@@ -84,6 +84,7 @@ func TestARoundThatLacksMoreIsAskedForAtOnce(t *testing.T) {
 			if b, err := a.Bytes(n); err != nil || must.Get(record.ParseRound(b)).Posts[1].Withheld != nil {
 				t.Errorf("ten seconds after the %s, the second text is not back (%v)", name, err)
 			}
-		})
+		}
+		t.Run(name, func(t *testing.T) { synctest.Test(t, test) })
 	}
 }

@@ -54,7 +54,7 @@ func TestTheTerminalAsksAboutEachKeptPost(t *testing.T) {
 	var first view.State
 	check(t, c.call("GET", "state", "", &first))
 	var said []string
-	_, err := c.watch(first.Posts[0].ID, func(s string) { said = append(said, s) }, c.describe)
+	_, err := c.watch(0, first.Posts[0].ID, func(s string) { said = append(said, s) }, c.describe)
 	if err != ErrKept || !slices.Contains(said, holdTexts[view.Voided]) {
 		t.Errorf("a command that waits for a kept post says %q, and ends with %v", said, err)
 	}

@@ -71,7 +71,7 @@ func Post(ctx context.Context, r Request) error {
 		case <-ctx.Done():
 		}
 	}()
-	if end, err := c.watch(posted.IDs[0], r.Progress, c.describe); err != nil || end == client.Published {
+	if end, err := c.watch(0, posted.IDs[0], r.Progress, c.describe); err != nil || end == client.Published {
 		return err
 	}
 	return ErrCancelled
@@ -113,7 +113,7 @@ func (c *apiClient) watchAll(posts []view.Post, progress func(string)) ([]client
 	describe := func(_ string, step client.Kind) string { return stepTexts[step] }
 	ends, errs := make([]client.Kind, len(posts)), make([]error, len(posts))
 	for i, p := range posts {
-		watching.Go(func() { ends[i], errs[i] = c.watchFrom(p.Dropped+len(p.Steps), p.ID, say, describe) })
+		watching.Go(func() { ends[i], errs[i] = c.watch(p.Dropped+len(p.Steps), p.ID, say, describe) })
 	}
 	watching.Wait()
 	return ends, cmp.Or(errs...)
@@ -203,15 +203,8 @@ func (c *apiClient) describe(id string, step client.Kind) string {
 	return stepTexts[step]
 }
 
-// watch reports a post's steps until the last, which it returns.
+// watch reports a post's steps until the last, which it returns. It leaves out those already printed.
 func (c *apiClient) watch(
-	id string, progress func(string), describe func(id string, step client.Kind) string,
-) (client.Kind, error) {
-	return c.watchFrom(0, id, progress, describe)
-}
-
-// watchFrom is watch for a post of which some steps have been printed.
-func (c *apiClient) watchFrom(
 	printed int, id string, progress func(string), describe func(id string, step client.Kind) string,
 ) (client.Kind, error) {
 	trouble, hold := "", view.Hold("")

@@ -45,7 +45,7 @@ func TestAPostThatIsRetriedForWeeksIsStillWatched(t *testing.T) {
 	var s view.State
 	check(t, c.call(http.MethodGet, "state", "", &s))
 	var said []string
-	_, err := c.watch(s.Posts[0].ID, func(s string) {
+	_, err := c.watch(0, s.Posts[0].ID, func(s string) {
 		if said = append(said, s); len(said) == 1 {
 			apply(1, client.Released, client.Published)
 		}
