@@ -182,6 +182,42 @@ func TestAServerWhoseClientsGoSilentDoesNotVouch(t *testing.T) {
 	}
 }
 
+// The log can run on while forwards are lost, and each lost upload is one of a client's three.
+func TestAServerThatLostUploadsDoesNotVouch(t *testing.T) {
+	for name, c := range map[string]struct {
+		peers    int32
+		from     time.Duration // before the deadline
+		admitted bool
+		want     ledger.Statement
+	}{
+		"two liars hang up":       {2, fed.Period, false, closeVote},
+		"three peers":             {3, fed.Period, false, stallVote},
+		"in the last quarter":     {3, fed.Period / 8, false, stallVote},
+		"the client got in since": {3, fed.Period, true, closeVote},
+	} {
+		withServer(t, name, func(s *testServer) {
+			p := newSubmission(1, 'a')
+			p.Body = p.Header.Claim
+			s.Upload(p.Seal(s.round.Terms.SealingKeys))
+			if c.admitted {
+				s.admit(p)
+			}
+			got, _ := s.vote(func(left time.Duration) bool {
+				if left < c.from {
+					s.Lossy.Store(c.peers)
+				}
+				return false
+			})
+			s.Do(func() {
+				early := slices.Contains(s.declined, number)
+				if got != c.want || early != (name == "three peers") {
+					s.T.Errorf("it voted %#v, and has not vouched for rounds %v", got, s.declined)
+				}
+			})
+		})
+	}
+}
+
 func TestAServerWithoutASealingKeySaysSo(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
 		if s.LacksKey() {

@@ -73,10 +73,23 @@ func (r *Round) watchUploads() (trouble string) {
 		return "it was down, behind or unable to write, or the log stood still"
 	case lost > r.longestBreak():
 		return "it turned clients away, or was short of processor time"
+	case r.lostUploads():
+		return "it could not pass uploads on to four peers"
 	case r.lastOffer == r.Number-1 && r.Federation.MinCrowd >= busyCrowd:
 		return "its clients no longer reach it"
 	}
 	return ""
+}
+
+// lostUploads reports whether a client that uploaded here is still not admitted, and forwards to
+// three peers were lost in the round's time. The log can run on over links that lose forwards.
+func (r *Round) lostUploads() bool {
+	for client, isClient := range r.forwarded {
+		if isClient && !r.IsAdmitted(client) {
+			return r.Peers.LostTo(r.Federation.Period-r.timeLeft()) > federation.Faulty
+		}
+	}
+	return false
 }
 
 // everyoneGotIn reports whether five servers could take uploads for as long as that mattered.

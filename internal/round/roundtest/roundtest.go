@@ -39,6 +39,8 @@ type Host struct {
 	Reply func(from int, request wire.Message) []wire.Message
 	// While DiskFull is set, Append waits.
 	DiskFull atomic.Bool
+	// Lossy is to how many peers pushes are said to have been lost.
+	Lossy atomic.Int32
 
 	Mu      sync.Mutex // guards the fields below
 	Ledger  *ledger.Ledger
@@ -131,6 +133,7 @@ func (h *Host) Submit(statement []byte) {
 
 // The peers.
 
+func (h *Host) LostTo(time.Duration) int    { return int(h.Lossy.Load()) }
 func (h *Host) Backlog() time.Duration      { return 0 }
 func (h *Host) RoundTrip(int) time.Duration { return 0 }
 

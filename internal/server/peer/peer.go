@@ -91,6 +91,7 @@ type peerState struct {
 	diallingLog   chan struct{}   // a semaphore, held while the log's link is being dialled
 
 	oldest      atomic.Pointer[time.Time] // nothing in the queue is older than this
+	lastLoss    atomic.Pointer[time.Time] // when a push was last dropped, or went unacknowledged
 	roundTrip   atomic.Int64              // of the last batch, as a time.Duration
 	unreachable atomic.Bool               // a stream's last attempt to connect failed
 

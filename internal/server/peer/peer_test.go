@@ -155,6 +155,24 @@ func TestPeersThatAreDownAreNoPartOfTheQuorum(t *testing.T) {
 	}
 }
 
+func TestALostPushIsNoticed(t *testing.T) {
+	hangUp := func(context.Context, int, wire.Message, wire.Conn) error { return net.ErrClosed }
+	hangsUp, _ := run(t, links(t, 2, ""), "127.0.0.1:0", hangUp)
+	for _, address := range []string{hangsUp, "127.0.0.1:1"} {
+		l := links(t, 1, address)
+		go l.stream(t.Context(), 2)
+		l.Push(2, func(conn wire.Sender) error { return conn.Send(&wire.Forward{}) })
+		for began := time.Now(); l.LostTo(time.Hour) != 1; time.Sleep(time.Millisecond) {
+			if time.Since(began) > time.Minute {
+				t.Fatalf("a push to %s was lost without notice", address)
+			}
+		}
+		if l.LostTo(0) != 0 {
+			t.Error("an earlier loss still counts")
+		}
+	}
+}
+
 // Repairs carry seeds, and both ends of a connection keep the keys to all that it
 // ever carried. One kept for months would give whoever seizes either server the
 // seeds of rounds whose sealing keys are long erased.

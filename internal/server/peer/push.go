@@ -69,8 +69,23 @@ func (l *Links) RoundTrip(to int) time.Duration {
 	return time.Duration(l.peers[to-1].roundTrip.Load())
 }
 
-// Push queues a message for a peer, and reports whether there was room. The message is lost without
-// notice if the peer is down.
+// LostTo returns to how many peers a push has been lost, or may have been, in the last d.
+func (l *Links) LostTo(d time.Duration) (peers int) {
+	for i := range l.peers {
+		if at := l.peers[i].lastLoss.Load(); at != nil && time.Since(*at) < d {
+			peers++
+		}
+	}
+	return peers
+}
+
+func (p *peerState) noteLoss() {
+	now := time.Now()
+	p.lastLoss.Store(&now)
+}
+
+// Push queues a message for a peer, and reports whether there was room. The message is lost
+// if the peer is down, and only [Links.LostTo] shows that.
 //
 // When a burst makes all the queues long, they are allowed to be: dropping would
 // only make clients send again. But two slow or hostile peers must not make
@@ -79,6 +94,7 @@ func (l *Links) Push(to int, send SendFunc) bool {
 	p, now := &l.peers[to-1], time.Now()
 	waiting := len(p.queue)
 	if waiting > quorumValue(l, func(p *peerState) int { return len(p.queue) })+maxLag {
+		p.noteLoss()
 		return false
 	}
 	if waiting == 0 {
@@ -88,6 +104,7 @@ func (l *Links) Push(to int, send SendFunc) bool {
 	case p.queue <- queuedSend{send, &now}:
 		return true
 	default:
+		p.noteLoss()
 		return false
 	}
 }
@@ -128,12 +145,14 @@ func (l *Links) stream(ctx context.Context, to int) {
 	for ctx.Err() == nil {
 		batch := p.nextBatch(ctx)
 		if time.Since(lastFailure) < redialDelay {
+			p.noteLoss()
 			continue
 		}
 		conn, err := l.dial(ctx, to, wire.PeerProtocol(l.config.Era))
 		p.unreachable.Store(err != nil)
 		if err != nil {
 			lastFailure = time.Now()
+			p.noteLoss()
 		} else {
 			p.drain(ctx, l.config.Wrap(to, conn), conn.Buffered, batch)
 			// A peer that hangs up after each batch must not get a handshake for each.
@@ -160,6 +179,11 @@ func (p *peerState) drain(ctx context.Context, conn wire.Conn, buffered func(fun
 			case acks <- struct{}{}:
 			case <-ctx.Done():
 			}
+		}
+	}()
+	defer func() {
+		if batch != nil { // it was not acknowledged
+			p.noteLoss()
 		}
 	}()
 	for ; batch != nil; batch = p.nextBatch(ctx) {
