@@ -104,7 +104,7 @@ var defences = []defence{
 		{"internal/ledger/admission.go", "setOf(from); holders.quorum() {", "setOf(from); holders.size() > 0 {"},
 	}, drill(`"dropout": 0.3`, `"drain": 25`), halted},
 	{"drill/kill", []edit{
-		{"internal/round/hold.go", "return r.Save(ctx, heldFile, records...)", "return nil"},
+		{"internal/round/hold.go", "r.Save(ctx, heldFile, records...)", "error(nil)"},
 	}, trial{test: []string{"./drill", "-run=TestWorkloads"}, env: []string{"LANTERNWALL_DRILLS=restart"}}, "submissions again"},
 	{"drill/lie-shares", []edit{
 		{"internal/factored/share/open.go", "Choose(p.Senders(n), Quorum)", "Choose(p.Senders(n), 4)"},
