@@ -25,6 +25,7 @@ The sound disk must reach the others' marks. If it missed even the last block, t
 
 Suppose that five homes lose their marks too, and that the other two servers had been away. All seven are heard, and the best log is an old one, as in [bug 2](bug-02-second-history.md#what-stays-open).
 Pruning used to stop that case by accident, once the log was a few minutes old. It no longer does.
+The seven hold the same bytes as when nobody was away, so no rule mends both. `TestFiveHomesFromBackupsFollowNoOldLog` shows it, and is marked `five-homes-lost`.
 
 Five lost disks also lose the posts that were saved and not yet published.
 

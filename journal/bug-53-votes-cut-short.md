@@ -22,7 +22,7 @@ A server whose votes end before its mark names the damage, and is lost. That als
 
 Each signature takes two synced writes, where it took one. The time was not measured.
 
-The mark's slots are 13 bytes longer. No released program has a mark. A mark in the earlier form is named as damaged, and the server is lost for one block.
+The mark's slots are 13 bytes longer. No released program has a mark. A mark in the earlier form is [taken over](bug-96-earlier-mark.md).
 
 A server that cannot write its mark warns, and cannot tell, as before.
 

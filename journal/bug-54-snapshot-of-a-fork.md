@@ -28,7 +28,7 @@ Once the next block is pruned everywhere, only a landmark or a co-signed round c
 - The two histories ran at the same time, which takes three servers that go on signing both. Or the clocks went back too.
 - The second history has paused 256 times since, or every server that saw it begin has lost its disk or does not answer.
 
-The server then stops at the first contradicting round, as before.
+The server then stops at the first contradicting round, as before. `TestNoSnapshotOfASecondHistoryIsTakenOnceItsLandmarkIsGone` shows the loss, and is marked `fork-without-landmark`.
 
 ## Cost
 

@@ -21,7 +21,7 @@ No count across blocks would do, since the planted statements shift it. One stat
 
 A federation's first audited round can take a few more blocks. That was not measured.
 
-[Votes to set the time back](bug-31-clock-jump.md) can be planted too. They lapse after a minute of the ledger's time. They matter only if three clocks were also wrong at the upgrade, which is more than two faults.
+[Votes to set the time back](bug-31-clock-jump.md) can be planted too. Their trace is gone after a minute of the ledger's time, since [bug 97](bug-97-planted-clock-vote.md) was mended. They matter only if three clocks were also wrong at the upgrade, which is more than two faults.
 
 ## Test
 

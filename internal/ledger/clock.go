@@ -63,12 +63,16 @@ func (e ClockVote) check(l *Ledger, from int) error {
 	if e.Offset != l.offset || l.now.Sub(e.Clock) <= MaxClockLead || e.Expires.Sub(l.now) > clockVoteLife {
 		return errNoEffect
 	}
-	return l.clockVotes.check(e, from, l.now)
+	// A later vote replaces a pending one. Otherwise a vote that an older program had skipped could
+	// keep the next one out of one ledger, and that one the next out of the other, for ever.
+	pending := l.clockVotes[from-1]
+	return effectIf(e.Expires.After(l.now) && (len(pending) == 0 || e.Expires.After(pending[0].Expires)))
 }
 
 // apply takes the middle of five clocks, which lies between two honest ones. The deadlines of the open
 // rounds are in records already, and cannot change. So those rounds close with no voucher, and are never opened.
 func (e ClockVote) apply(l *Ledger, from int) {
+	l.clockVotes[from-1] = nil
 	if !l.clockVotes.cast(e, from).quorum() {
 		return
 	}
@@ -94,8 +98,8 @@ func (l *Ledger) LogTime(t time.Time) time.Time {
 	return time.Unix(t.Unix()+int64(l.offset/1000), int64(t.Nanosecond())+int64(l.offset%1000)*1e6)
 }
 
-// ClockVote returns the vote of a server whose clock shows t, and whether it would have an effect.
+// ClockVote returns the vote of a server whose clock shows t, and whether to submit it.
 func (l *Ledger) ClockVote(server int, t time.Time) (vote ClockVote, due bool) {
 	vote = ClockVote{l.offset, time.UnixMilli(t.UnixMilli()).UTC(), l.now.Add(clockVoteLife)}
-	return vote, l.checkStatement(Signed{server, vote}) == nil
+	return vote, len(l.clockVotes[server-1]) == 0 && l.checkStatement(Signed{server, vote}) == nil
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -116,5 +118,61 @@ func TestASnapshotHasNoEmptyClockState(t *testing.T) {
 	flagged[header+7] = 1
 	if _, err := Restore(w.fed.Federation, flagged); err != nil {
 		t.Errorf("with an offset: %v", err)
+	}
+}
+
+// Two liars put a ClockVote in a block of a program that skipped it, and one upgraded server replays that
+// block. They then vote again and again, so that each vote finds an older one pending in only one ledger.
+func TestClockVotesPlantedBeforeAnUpgradeLeaveNoLastingTrace(t *testing.T) {
+	w := openedLedger(t, federationtest.Options{}, 3)
+	w.Apply(w.clock, nil)
+	skipped, replayed := must.Get(Restore(w.fed.Federation, w.Snapshot())), w.Ledger
+	lie := func() []Signed {
+		return from(ClockVote{Clock: w.clock.Add(-time.Hour), Expires: w.clock.Add(clockVoteLife)}, 6, 7)
+	}
+	replayed.Apply(w.clock, lie())
+	for range 10 {
+		w.clock = w.clock.Add(clockVoteLife / 2)
+		skipped.Apply(w.clock, lie())
+		replayed.Apply(w.clock, lie())
+	}
+	if !bytes.Equal(skipped.Snapshot(), replayed.Snapshot()) {
+		t.Error("the ledgers still differ after five minutes")
+	}
+}
+
+func TestOnlyALaterClockVoteReplacesAPendingOne(t *testing.T) {
+	w, now := ledgerAhead(t)
+	first := w.clockVote(now)
+	w.submit(first, 1)
+	w.refuses(errNoEffect, first, 1)
+	w.clock = w.clock.Add(time.Second)
+	w.Apply(w.clock, nil)
+	second, due := w.ClockVote(1, now)
+	if due {
+		t.Error("an honest server would vote again after every block")
+	}
+	w.submit(second, 1)
+	w.restore()
+	w.refuses(errNoEffect, first, 1)
+	w.refuses(errNoEffect, second, 1)
+	w.clock = second.Expires
+	w.Apply(w.clock, nil)
+	w.refuses(errNoEffect, second, 1)
+}
+
+// Three operators' votes lapse. Three clocks then fall back, and two liars add their own and replay the votes.
+func TestALapsedVoteStaysLapsedWhenClocksFallBack(t *testing.T) {
+	knownbug.Mark(t, "clocks-behind")
+	w := openedLedger(t, federationtest.Options{}, 3)
+	then := w.clock
+	change, _ := w.changeVote(7)
+	w.submit(change, 1, 2, 3)
+	w.clock = change.Expires
+	w.Apply(w.clock, nil)
+	w.submit(w.clockVote(then), 3, 4, 5, 6, 7)
+	w.submit(change, 1, 2, 3, 6, 7)
+	if _, carried := w.Succession(); carried {
+		t.Error("lapsed votes have carried a change")
 	}
 }

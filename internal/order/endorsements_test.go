@@ -2,9 +2,12 @@ package order
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
@@ -119,4 +122,28 @@ func TestAnOldHolderReleasesNoMarkedServer(t *testing.T) {
 	c.start(all...)
 	c.await("the old log", func() bool { return c.node(1).Status().Height == early })
 	c.wantNoVote(all[:6]...)
+}
+
+// Servers 1 and 2 were away. The other five went on, and have lost their disks and their marks. All seven
+// then hold the same bytes as if none had been away, and there the log must come back from two disks.
+func TestFiveHomesFromBackupsFollowNoOldLog(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	knownbug.Mark(t, "five-homes-lost")
+	c, restored := markedCluster(t, 0), without(all, 1, 2)
+	c.stop(1, 2)
+	for range 4 {
+		c.commit(restored...)
+	}
+	c.stop(all...)
+	for _, s := range restored {
+		c.wipe(s)
+		os.Remove(c.configs[s-1].Mark)
+	}
+	c.start(all...)
+	for began := time.Now(); time.Since(began) < testTimeout; time.Sleep(pollInterval) {
+		if slices.ContainsFunc(restored, func(s int) bool { return c.node(s).currentEngine() != nil }) {
+			t.Fatal("a restored server signs, on a log that lacks decided blocks")
+		}
+	}
 }

@@ -16,6 +16,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
@@ -190,4 +191,14 @@ func TestAPeerCannotAskForLandmarksWithoutEnd(t *testing.T) {
 		}
 	}
 	t.Error("every request was answered")
+}
+
+// The servers that saw the second history begin have since lost their disks, or it has paused too often.
+func TestNoSnapshotOfASecondHistoryIsTakenOnceItsLandmarkIsGone(t *testing.T) {
+	knownbug.Mark(t, "fork-without-landmark")
+	l, others := handMadeLog(t, 7, noFork), handMadeLog(t, 22, 5)
+	others.chain.landmarks.kept = nil
+	if catchUpFrom(l, others, all[:5], nil); l.chain.head().height != 7 {
+		t.Errorf("the server with the true log is at block %d of the second", l.chain.head().height)
+	}
 }
