@@ -46,3 +46,6 @@ With seven servers: `TestAServerThatIsCatchingUpGivesNoStaleAnswer`, `TestAWiped
 After the review: `TestTwoLiarsCannotKeepACutOffLogCurrent` and `TestAServerThatAwaitsARoundCanVote`.
 For the parts: `TestALogIsCurrentOnlyWithANewBlockAndFreshReports`, `TestASiteThatIsNotUpToDateCallsNothingNewestOrMissing`, `TestAMirrorNamesTheNewestRoundOnlyWhileItKnowsIt`,
 `TestServersThatAreCatchingUpLeaveAReaderUnsure`, `TestReadShowsWhatThereIsAndSaysThatItIsUnsure` and `TestAStalledServerIsNotBelievedAboutASuspension`.
+
+`TestAServerThatAwaitsARoundCanVote` failed once on crowded cores. It saw that the server could vote, and then expected a single try to work.
+A pause of three seconds between the two makes the peers' reports stale, and the server rightly refuses. We showed that by stopping the process. The test now tries again after that refusal only.

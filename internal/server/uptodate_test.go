@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -197,11 +198,23 @@ func TestAServerThatAwaitsARoundCanVote(t *testing.T) {
 	})
 	g.stop(1)
 	g.start(1)
-	g.waitUntil("it can vote", func() bool { return g.status(1).CanVote() })
-	if _, err := operator.VoteToRemove(t.Context(), g.Home(1), g.fed.Newsrooms[0].Name, g.invited); err != nil {
-		t.Error(err)
-	}
-	if s := g.status(1); s.State != health.CatchingUp || s.NextRound != number {
-		t.Errorf("it is %s, and round %d is next", s.State, s.NextRound)
+	// A pause of three seconds makes its peers' reports stale, and it then rightly refuses for a moment.
+	g.waitUntil("it has voted", func() bool {
+		if !g.status(1).CanVote() {
+			return false
+		}
+		_, err := operator.VoteToRemove(t.Context(), g.Home(1), g.fed.Newsrooms[0].Name, g.invited)
+		if err != nil && !strings.Contains(err.Error(), "cannot vote while") {
+			t.Fatal(err)
+		}
+		return err == nil
+	})
+	var status health.Status
+	g.waitUntil("its log is running", func() bool {
+		status = g.status(1)
+		return status.State != health.LogStalled
+	})
+	if status.State != health.CatchingUp || status.NextRound != number {
+		t.Errorf("it is %s, and round %d is next", status.State, status.NextRound)
 	}
 }
