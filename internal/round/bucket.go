@@ -46,6 +46,11 @@ func (r *Round) signBucket(b *Bucket) {
 	if held, _ := r.Lookup(b.Submissions); !maySign || r.saveHeld(r.Alive, held) != nil {
 		return
 	}
+	for r.Disk.Failing() { // it could not be relied on to finish the round
+		if !r.Sleep(r.Alive, Tick) {
+			return
+		}
+	}
 	var signature []byte
 	r.Unlocked(func() { signature = b.tree.Sign(r.Key) })
 	r.appendToFeed(&wire.BucketSignature{Bucket: uint32(b.Index), Signature: signature})

@@ -253,7 +253,12 @@ func TestAServerSignsNoBucketBeforeItsSeedsAreOnDisk(t *testing.T) {
 		if len(client.messages) > 0 {
 			s.T.Fatal("it has signed while it cannot write")
 		}
+		s.OtherWriteFails.Store(true)
 		s.DiskFull.Store(false)
+		if s.quiesce(); len(client.messages) > 0 {
+			s.T.Fatal("it has signed while another file cannot be written")
+		}
+		s.OtherWriteFails.Store(false)
 		if s.quiesce(); len(client.messages) != 1 {
 			s.T.Errorf("with room again, it sent %d receipts", len(client.messages))
 		}

@@ -39,6 +39,8 @@ type Host struct {
 	Reply func(from int, request wire.Message) []wire.Message
 	// While DiskFull is set, Append waits.
 	DiskFull atomic.Bool
+	// OtherWriteFails is what Failing returns.
+	OtherWriteFails atomic.Bool
 	// Lossy is to how many peers pushes are said to have been lost.
 	Lossy atomic.Int32
 
@@ -231,7 +233,7 @@ func (h *Host) Erase(_ context.Context, floor, next uint64) error {
 }
 
 func (h *Host) Write(context.Context, uint64, string, []byte) error { return nil }
-func (h *Host) Failing() bool                                       { return false }
+func (h *Host) Failing() bool                                       { return h.OtherWriteFails.Load() }
 
 // The monitor.
 
