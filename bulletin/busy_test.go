@@ -37,7 +37,7 @@ func TestABusyServerDoesNotAgreeThatAPostIsWithheld(t *testing.T) {
 		{"wwwwbbb", time.Minute, unsure, text},
 		{"wwddddb", time.Minute, unsure, text},
 		{"wwwwwbb", time.Minute, notice, notice}, // or two liars could stop every reader
-		{"wb", time.Minute, unsure, notice},
+		{"wb", time.Minute, unsure, text},
 	} {
 		for way, want := range []string{test.round, test.round, test.wait} {
 			synctest.Test(t, func(t *testing.T) {

@@ -90,6 +90,8 @@ func (r *Reader) verify(b []byte, req request) (*record.Round, error) {
 	return round, nil
 }
 
+var errBehind = errors.New("answered with HTTP status 503: it lacks the round, and is not sure that it is up to date")
+
 // maxHeaders limits a response's headers, in bytes. The 10 MB that Go allows take 200 MB to parse.
 const maxHeaders = 64 << 10
 
@@ -141,6 +143,9 @@ func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, 
 		}
 		return nil, 0, &NotPublishedError{time.Duration(seconds) * time.Second}
 	case http.StatusServiceUnavailable:
+		if response.Header.Get("Lanternwall-Age") != "" {
+			return nil, 0, unsureError{errBehind}
+		}
 		return nil, 0, unsureError{errors.New("answered with HTTP status 503: it is busy, or not sure that it is up to date")}
 	case http.StatusGone:
 		return nil, 0, maybeOutdatedError{errors.New("it has no seat in the federation")}

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lanternwall/lanternwall/bulletin"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -68,7 +68,6 @@ func TestAServerThatIsAskedAgainCountsOnce(t *testing.T) {
 
 // Of two named sources, one withholds a post. The other has its text, and is busy for a minute.
 func TestAFollowerWaitsForABusySourceThatHasAText(t *testing.T) {
-	knownbug.Mark(t, "busy-source")
 	synctest.Test(t, func(t *testing.T) {
 		w := newTestServers(t, 10)
 		w.bad = map[int]behaviour{1: withholding, 2: busyUntil(time.Now().Add(time.Minute))}
@@ -76,4 +75,33 @@ func TestAFollowerWaitsForABusySourceThatHasAText(t *testing.T) {
 			t.Errorf("the post is withheld, or %v", err)
 		}
 	})
+}
+
+// In each pattern a named source withholds a post (w), or for good is busy (b), down (x), or lacks
+// the round and says that it is not up to date (l).
+func TestWhichNamedSourcesHoldUpAFollower(t *testing.T) {
+	lacking := func(*testServers, *http.Request) (*http.Response, error) {
+		response, err := respond(http.StatusServiceUnavailable, strings.NewReader(""))
+		response.Header = http.Header{"Lanternwall-Age": {"60"}}
+		return response, err
+	}
+	for pattern, waits := range map[string]bool{"wb": true, "wwb": true, "wwwbbb": true, "wwwbb": false, "wl": false, "wx": false} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newTestServers(t, 10)
+			w.bad = map[int]behaviour{}
+			var named []int
+			for i, letter := range pattern {
+				named = append(named, i+1)
+				w.bad[i+1] = map[rune]behaviour{'w': withholding, 'x': down, 'l': lacking, 'b': busyUntil(time.Now().Add(time.Hour))}[letter]
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+			defer cancel()
+			if _, err := w.reader(named...).Wait(ctx, 9); (err != nil) != waits {
+				t.Errorf("%s: got %v", pattern, err)
+			}
+			if _, err := w.reader(named...).Round(t.Context(), 9); errors.Is(err, bulletin.ErrUnsure) != (pattern != "wx") {
+				t.Errorf("%s: a reader that does not wait got %v", pattern, err)
+			}
+		})
+	}
 }

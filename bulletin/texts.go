@@ -20,16 +20,13 @@ const lastServersTimeout = 10 * time.Second
 // Two liars must not be able to end the search, even if they keep the others busy. So a notice stands
 // only if three copies have it, and at most two sources are busy. Otherwise a caller who waits goes on
 // asking all that have sent no copy. Any other caller gets [ErrUnsure].
+// Of named sources one copy is enough, but only if none is busy.
 func (r *Reader) fillTexts(ctx context.Context, first result, wait bool) (*record.Round, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	round, req := first.round, request{number: first.round.Number, wait: true} // liars can have the round first
 	results := make(chan result, r.sources)
 	ask := func(source int, pause time.Duration) { r.queryAfter(ctx, pause, source, req, results) }
-	maxBusy := r.maxFaulty
-	if wait {
-		maxBusy = federation.Faulty // also of named sources, or one of them could stop a follower for good
-	}
 	replies, slowest := map[int]error{first.source: nil}, first.took // the last reply of each source
 	var deadline time.Time
 	for asked := 1; !round.Complete(); {
@@ -39,6 +36,10 @@ func (r *Reader) fillTexts(ctx context.Context, first result, wait bool) (*recor
 			deadline = time.Now().Add(lastServersTimeout + r.lineTime(slowest))
 		}
 		over := allReplied && busy == 0 || !deadline.IsZero() && !time.Now().Before(deadline)
+		maxBusy := r.maxFaulty
+		if wait && copies > federation.Faulty {
+			maxBusy = federation.Faulty // a follower of many named sources has the same rule
+		}
 		if over && copies > r.maxFaulty && busy <= maxBusy {
 			break
 		} else if over && !wait {
@@ -55,6 +56,10 @@ func (r *Reader) fillTexts(ctx context.Context, first result, wait bool) (*recor
 		case <-time.After(hedgeDelay):
 		case a := <-results:
 			replies[a.source] = a.err
+			if wait && r.urls != nil && errors.Is(a.err, errBehind) {
+				// It has no text to give. Two mirrors that name each other would both wait for good.
+				replies[a.source] = ErrNotPublished
+			}
 			if a.err == nil {
 				slowest = max(slowest, a.took)
 				if round.Fill(r.Federation(), a.round.Posts) {
