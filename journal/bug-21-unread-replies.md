@@ -31,7 +31,7 @@ What is left:
 - It can also evict the reader's connection, by opening 2,000 more.
 - A follower of named sources accepts a notice after ten seconds while one or two of them are busy. Otherwise one source could stop a mirror for good. The mirror goes on looking for the text.
 
-The first two are the known issue `shared-address`. A port cannot tell apart those who share an address, and must drop someone to bound its memory. The third is `busy-source`.
+The first two are the known issue `shared-address`. A port cannot tell apart those who share an address, and must drop someone to bound its memory. The third is mended: see [bug 108](bug-108-busy-source.md). So is the first, for JSON: see [bug 110](bug-110-shared-address.md).
 
 ## Test
 

@@ -28,7 +28,7 @@ A large round takes several pages. A link with `#r3p1500` from before now opens 
 
 The budget is still for rounds of up to 5,000 posts. A larger round is read whole, and its JSON is made whole. With 50,000 hostile posts a round, the server grew by 389 MB, where it was 1.9 GB.
 A flood of one kind of request, over many paths, can still fill that kind's turn for those who share its address.
-These are the known issues `large-json` and `shared-address`.
+The first is mended: see [bug 109](bug-109-large-rounds.md). The second is [bug 110](bug-110-shared-address.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Odd posts and many idle readers together take the web just over its budget
 
-This bug is open.
+This bug is mended for 1,000 connections, and open for 2,000.
 
 ## How it showed
 
@@ -14,8 +14,19 @@ Each part is bounded, but the bounds add up. They are the connections, the unrea
 
 ## Fix
 
-None was tried. A JSON that is streamed from the archive, as a `.bin` is, would save some. It would also mend `large-json`.
+[Bug 109](bug-109-large-rounds.md)'s fix makes no round or JSON whole. A reader of a stored reply now holds 8 KiB of it, where it was 16 KiB.
+With 1,000 connections the server grew by 82 to 84 MB in three runs.
+
+With 2,000 it still passes 100 MB. The test stopped at 117 MB, so the peak may be higher.
+A profile showed about 21 KB of stack for each connection, and 12 KB of package http's buffers and headers. That is 66 MB before any reply.
+
+One more attempt failed. Making each reply on a goroutine of its own, to keep the connections' stacks small, gave 109 MB. It was not kept.
+Letting in fewer connections was not tried, because 1,500 followers are promised a place.
+
+## Cost
+
+A `.bin` takes twice as many of the port's writes. All readers of rounds together get at most 80 MB a second.
 
 ## Test
 
-`TestManyUnreadRepliesOfControlCharactersKeepTheWebInItsBudget`, marked `web-memory`.
+`TestManyUnreadRepliesOfControlCharactersKeepTheWebInItsBudget` has lost its mark. `TestAPortFullOfUnreadRepliesKeepsTheWebInItsBudget` is marked `web-memory`.

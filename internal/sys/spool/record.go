@@ -3,6 +3,7 @@ package spool
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"io"
 	"os"
 )
 
@@ -43,6 +44,25 @@ func (s Salt) Cut(b []byte) (record []byte, ok bool) {
 		return nil, false
 	}
 	return b[HeaderSize:end:end], true
+}
+
+// Section is Cut for a record at an offset of a file. It checks the record without loading it.
+func (s Salt) Section(file io.ReaderAt, offset int64) (record *io.SectionReader, ok bool) {
+	header, buffer := make([]byte, HeaderSize), make([]byte, 32<<10)
+	_, err := file.ReadAt(header, offset)
+	size, sum := framedSize(header)-HeaderSize, crc32.Update(uint32(s), castagnoli, header[:4])
+	if err != nil || sum != binary.BigEndian.Uint32(header[4:]) {
+		return nil, false
+	}
+	record = io.NewSectionReader(file, offset+HeaderSize, size)
+	for at := int64(0); at < size; at += int64(len(buffer)) {
+		piece := buffer[:min(int64(len(buffer)), size-at)]
+		if read, _ := record.ReadAt(piece, at); read < len(piece) {
+			return nil, false
+		}
+		sum = crc32.Update(sum, castagnoli, piece)
+	}
+	return record, sum == binary.BigEndian.Uint32(header[8:])
 }
 
 func framedSize(header []byte) int64 { return HeaderSize + int64(binary.BigEndian.Uint32(header)) }

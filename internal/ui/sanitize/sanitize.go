@@ -11,6 +11,7 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf16"
+	"unicode/utf8"
 )
 
 // maxMarks is how many combining marks may follow a letter. Tibetan and
@@ -48,13 +49,18 @@ func Text(s string) string {
 func JSON(encoded []byte) []byte {
 	out := make([]byte, 0, len(encoded))
 	for _, r := range string(encoded) {
-		if r < 0x7f || !isUnsafe(r) {
-			out = append(out, string(r)...)
-			continue
-		}
-		for _, unit := range utf16.AppendRune(nil, r) {
-			out = fmt.Appendf(out, `\u%04x`, unit)
-		}
+		out = AppendJSON(out, r)
+	}
+	return out
+}
+
+// AppendJSON appends one character of encoded JSON, as [JSON] rewrites it.
+func AppendJSON(out []byte, r rune) []byte {
+	if r < 0x7f || !isUnsafe(r) {
+		return utf8.AppendRune(out, r)
+	}
+	for _, unit := range utf16.AppendRune(nil, r) {
+		out = fmt.Appendf(out, `\u%04x`, unit)
 	}
 	return out
 }

@@ -1,10 +1,10 @@
 package web
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -16,7 +16,6 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
-	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -82,25 +81,43 @@ func (s *site) apiRound(r *http.Request) (reply, error) {
 	} else if !ok {
 		return reply{}, errNotFound
 	}
-	if format == "bin" {
-		b, err := s.archive.Bytes(n)
-		return reply{binaryType, cache, b, func(p []byte, at int64) error { return s.archive.ReadAt(n, p, at) }}, err
+	switch format {
+	case "bin":
+		return s.storedReply(n, binaryType, cache, storedContent)
+	case "", "json":
+		return s.storedReply(n, jsonType, cache, jsonContent)
 	}
-	round, err := s.round(n)
+	round, err := s.round(n, nil)
 	switch {
 	case err != nil:
 		return reply{}, err
-	case format == "" || format == "json":
-		b, err := roundJSON(round)
-		return newReply(jsonType, cache, b), err
 	case format == "tlog-proof":
-		p := proof.TLogProof{Index: n, Checkpoint: round.Checkpoint, ExtraData: round.Leaf(s.fed())}
+		leaf, err := s.leaf(n)
+		p := proof.TLogProof{Index: n, Checkpoint: round.Checkpoint, ExtraData: leaf}
 		for _, hash := range round.Proof {
 			p.Hashes = append(p.Hashes, hash)
 		}
-		return newReply(textType, cache, p.Marshal()), nil
+		return newReply(textType, cache, p.Marshal()), err
 	}
 	return reply{}, errNotFound
+}
+
+// storedReply answers with a form of round n that is read from the archive as its reader takes it.
+func (s *site) storedReply(
+	n uint64, contentType, cache string, form func(*io.SectionReader, readAtFunc) (*content, error),
+) (reply, error) {
+	rep := newReply(contentType, cache, nil)
+	err := s.archive.View(n, func(encoded *io.SectionReader) (err error) {
+		rep.stored, err = form(encoded, func(p []byte, at int64) error { return s.archive.ReadAt(n, p, at) })
+		return err
+	})
+	return rep, err
+}
+
+// leaf returns the Merkle leaf of round n.
+func (s *site) leaf(n uint64) ([]byte, error) {
+	leaves, err := s.archive.Leaves(n, 1)
+	return slices.Concat(leaves...), err
 }
 
 func (s *site) info(*http.Request) (reply, error) {
@@ -129,29 +146,6 @@ func (s *site) info(*http.Request) (reply, error) {
 	})
 	return newReply(jsonType, cacheOneSecond, append(sanitize.JSON(b), '\n')), err
 }
-
-// roundJSON returns a round's JSON, safe to print. A byte of a text can take six in it, and package
-// json would hold several copies of all that. So the texts are put in last, one at a time.
-func roundJSON(r *record.Round) ([]byte, error) {
-	blank := *r
-	blank.Posts = slices.Clone(r.Posts)
-	size := len("\n")
-	for i, post := range r.Posts {
-		blank.Posts[i].Text = ""
-		size += len(textJSON(post.Text))
-	}
-	frame, err := blank.MarshalJSON()
-	frame = sanitize.JSON(frame)
-	out := make([]byte, 0, size+len(frame))
-	for _, post := range r.Posts {
-		var before []byte
-		before, frame, _ = bytes.Cut(frame, []byte(`""`)) // no field before "posts" is empty
-		out = append(append(out, before...), textJSON(post.Text)...)
-	}
-	return append(append(out, frame...), '\n'), err
-}
-
-func textJSON(text string) []byte { return sanitize.JSON(must.Get(json.Marshal(text))) }
 
 // federationFile answers from one copy of the file, which is made again when the federation changes.
 func (s *site) federationFile() func(http.Header, *http.Request) (response, error) {

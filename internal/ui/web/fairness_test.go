@@ -69,6 +69,10 @@ func take(conn net.Conn, pause func()) ([]byte, error) {
 	}
 }
 
+func section(b []byte) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(b), 0, int64(len(b)))
+}
+
 func fullPosts(char string, count int) []string {
 	return slices.Repeat([]string{strings.Repeat(char, record.MaxText)}, count)
 }
@@ -91,7 +95,7 @@ func TestUnreadRepliesKeepNoReplyFromOthers(t *testing.T) {
 				new(site).routeGroup(mux, plainError)("GET /", func(r *http.Request) (reply, error) {
 					rep := newReply(textType, cacheNever, wanted)
 					if r.URL.Path == "/stored" {
-						rep.readAt = func(p []byte, offset int64) error { copy(p, wanted[offset:]); return nil }
+						rep.stored = must.Get(storedContent(section(wanted), func(p []byte, offset int64) error { copy(p, wanted[offset:]); return nil }))
 					} else if r.URL.Path != "/page" {
 						rep.body = make([]byte, size)
 						copy(rep.body, r.URL.Path)
@@ -151,9 +155,11 @@ func TestARoundIsReadFromTheArchiveAtItsReadersPace(t *testing.T) {
 			}
 		}
 		// The reason changes on the way, and the length does not.
-		withheld[archive.Place{Round: 1, Post: 500}] = "who"
-		if _, err := take(p.ask(1, "/api/v1/rounds/1.bin", ""), func() { f.archive.Withhold(withheld) }); err == nil {
-			t.Error("a round that changed on the way was sent to its end")
+		for format, reason := range map[string]string{"bin": "who", "json": "how"} {
+			withheld[archive.Place{Round: 1, Post: 500}] = reason
+			if _, err := take(p.ask(1, "/api/v1/rounds/1."+format, ""), func() { f.archive.Withhold(withheld) }); err == nil {
+				t.Errorf("a round that changed on the way was sent to its end as %s", format)
+			}
 		}
 	})
 }
@@ -161,9 +167,9 @@ func TestARoundIsReadFromTheArchiveAtItsReadersPace(t *testing.T) {
 // A slowArchive takes a while over each round.
 type slowArchive struct{ Archive }
 
-func (s slowArchive) Bytes(n uint64) ([]byte, error) {
+func (s slowArchive) View(n uint64, use func(*io.SectionReader) error) error {
 	time.Sleep(maxQueueWait / 10)
-	return s.Archive.Bytes(n)
+	return s.Archive.View(n, use)
 }
 
 func TestAFloodOfRequestsKeepsNobodyWaiting(t *testing.T) {
@@ -280,8 +286,12 @@ func TestARoundsJSONIsTheRecordsOwn(t *testing.T) {
 	f := newFixture(t)
 	f.publish()
 	f.publish(append(fullPosts("\x7f", 3), append(hostile, `""`, `"`)...)...)
-	must.Get(0, f.archive.Withhold(archive.Withheld{{Round: 1, Post: 2}: "\"\"\u202e"}))
-	for n, path := range []string{"/api/v1/rounds/0", "/api/v1/rounds/1.json"} {
+	full := f.Record(append(fullPosts("<", 100), "\u2028\ufffd\U000e0001\U0001f600\\", `"nonces":[`)...)
+	full.Convicted = []uint32{0, 7, 1 << 31}
+	full.Next.SealingKeys[1], full.Next.SealingKeys[6] = bytes.Repeat([]byte{0xff}, 1216), []byte("]")
+	f.add(full)
+	must.Get(0, f.archive.Withhold(archive.Withheld{{Round: 1, Post: 2}: "\"\"\u202e", {Round: 2, Post: 1}: "a", {Round: 2, Post: 102}: "b"}))
+	for n, path := range []string{"/api/v1/rounds/0", "/api/v1/rounds/1.json", "/api/v1/rounds/2"} {
 		round := must.Get(record.ParseRound(must.Get(f.archive.Bytes(uint64(n)))))
 		if got, want := f.get(path).Body.String(), sanitize.JSON(must.Get(json.Marshal(round))); got != string(want)+"\n" {
 			t.Errorf("got %s, want %s", got, want)
@@ -292,7 +302,7 @@ func TestARoundsJSONIsTheRecordsOwn(t *testing.T) {
 func TestAStoredBodyIsReadNoFurtherThanItIsSent(t *testing.T) {
 	for _, failure := range []error{nil, io.ErrUnexpectedEOF} {
 		reads, sent := 0, false
-		for range storedContent(make([]byte, 3*storedPiece), func([]byte, int64) error { reads++; return failure }).pieces {
+		for range must.Get(storedContent(section(make([]byte, 3*storedPiece)), func([]byte, int64) error { reads++; return failure })).pieces {
 			sent = true
 			break
 		}

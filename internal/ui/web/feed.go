@@ -100,8 +100,12 @@ func (s *site) feed(*http.Request) (reply, error) {
 		if err := english.templates.ExecuteTemplate(&html, "entry", c); err != nil {
 			return reply{}, err
 		}
+		leaf, err := s.leaf(c.Number)
+		if err != nil {
+			return reply{}, err
+		}
 		feed.Entries = append(feed.Entries, atomEntry{
-			ID:      hashURI(tlog.RecordHash(c.Round.Leaf(s.fed()))),
+			ID:      hashURI(tlog.RecordHash(leaf)),
 			Title:   english.Say("round", c.Number) + ": " + english.Say("site.postcount", english.formatNumber(c.Posts)),
 			Updated: c.Closed,
 			Link:    atomLink{"alternate", fmt.Sprintf("/round/%d", c.Number)},

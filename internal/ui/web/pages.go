@@ -14,6 +14,8 @@ import (
 	"time"
 	"unicode"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/internal/ui/words"
@@ -234,8 +236,8 @@ func (s *site) search(r *http.Request) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	items, oldest, err := s.timeline(before, searchLimits, func(text string) bool {
-		text = foldCase(text)
+	items, oldest, err := s.timeline(before, searchLimits, func(_ int, post []byte) bool {
+		text := foldCase(string(post))
 		return !slices.ContainsFunc(terms, func(word string) bool { return !strings.Contains(text, word) })
 	})
 	if err != nil {
@@ -248,21 +250,26 @@ func (s *site) search(r *http.Request) (reply, error) {
 	})
 }
 
-func (s *site) pageFor(r *http.Request) (page, error) {
+// pageFor has the first posts that match: one more than a page can show, at most.
+func (s *site) pageFor(r *http.Request, match matcher) (page, error) {
 	n, ok := parseNumber(r.PathValue("number"))
 	if !ok {
 		return page{}, errNotFound
 	}
-	round, err := s.round(n)
+	item, err := s.item(n, match, postsPerPage+1)
+	if err != nil {
+		return page{}, err
+	}
+	leaf, err := s.leaf(n)
 	if err != nil {
 		return page{}, err
 	}
 	p := page{
-		Title: localeFor(r).Say("round", n), Item: newTimelineItem(round, matchAll, len(round.Posts)),
-		Digest: round.Digest(s.fed()),
+		Title: localeFor(r).Say("round", n), Item: item,
+		Digest: fmt.Sprintf("%x", [tlog.HashSize]byte(tlog.RecordHash(leaf))),
 		Oldest: max(n, 1) - 1, Next: n + 1, HasNext: n+1 < s.archive.NextRound(),
 	}
-	signers := round.Signers()
+	signers := item.Round.Signers()
 	for i, server := range s.fed().At(n).Servers {
 		p.Servers = append(p.Servers, signer{server, slices.Contains(signers, i+1)})
 	}
@@ -282,20 +289,20 @@ func onePage(posts []numberedPost) []numberedPost {
 }
 
 func (s *site) roundPage(r *http.Request) (reply, error) {
-	p, err := s.pageFor(r)
+	value := r.URL.Query().Get("from")
+	from, ok := parseNumber(value)
+	p, err := s.pageFor(r, func(number int, _ []byte) bool { return uint64(number) >= from })
 	if err != nil {
 		return reply{}, err
 	}
-	posts := p.Item.Shown
-	if value := r.URL.Query().Get("from"); value != "" {
-		from, ok := parseNumber(value)
-		if !ok || from < 1 || from > uint64(len(posts)) {
+	if value != "" {
+		if !ok || from < 1 || from > uint64(p.Item.Posts) {
 			return reply{}, errNotFound
 		}
-		posts = posts[from-1:]
 	}
+	posts := p.Item.Shown
 	p.Item.Shown = onePage(posts)
-	if p.Item.More = len(posts) - len(p.Item.Shown); p.Item.More > 0 {
+	if p.Item.More += len(posts) - len(p.Item.Shown); p.Item.More > 0 {
 		p.From = posts[len(p.Item.Shown)].Index
 	}
 	if !p.HasNext {
@@ -305,17 +312,17 @@ func (s *site) roundPage(r *http.Request) (reply, error) {
 }
 
 func (s *site) postPage(r *http.Request) (reply, error) {
-	p, err := s.pageFor(r)
+	i, ok := parseNumber(r.PathValue("post"))
+	p, err := s.pageFor(r, func(number int, _ []byte) bool { return number <= postsPerPage || uint64(number) == i })
 	if err != nil {
 		return reply{}, err
 	}
-	i, ok := parseNumber(r.PathValue("post"))
-	if !ok || i < 1 || i > uint64(len(p.Item.Shown)) {
+	if !ok || i < 1 || i > uint64(p.Item.Posts) {
 		return reply{}, errNotFound
 	}
 	if i > uint64(len(onePage(p.Item.Shown))) {
 		p.From = int(i)
 	}
-	p.Title, p.Item.Shown = localeFor(r).Say("site.post", i, p.Item.Number), p.Item.Shown[i-1:i]
+	p.Title, p.Item.Shown = localeFor(r).Say("site.post", i, p.Item.Number), p.Item.Shown[min(i-1, postsPerPage):][:1]
 	return s.render(r, "post", cacheFiveMinutes, p)
 }

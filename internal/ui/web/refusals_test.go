@@ -17,13 +17,14 @@ func TestAddressesThatNameNothing(t *testing.T) {
 	f.publish("two")
 	for _, path := range []string{
 		"/api/v1/rounds/01", "/api/v1/rounds/x.bin", "/?before=0", "/?before=01", "/search?q=one&before=x",
-		"/round/0/post/01", "/round/x/post/1", "/tile/0/x", "/tile/0/x009/x223/x372/x036/x854/x775/808.p/1",
+		"/api/v1/rounds/0.x", "/round/0/post/2", "/round/0/post/01", "/round/x/post/1", "/tile/0/x", "/tile/0/x009/x223/x372/x036/x854/x775/808.p/1",
 	} {
 		if w := f.get(path); w.Code != http.StatusNotFound {
 			t.Errorf("%s: status %d", path, w.Code)
 		}
 	}
 	f.wants("/round/2/post/1", "not been published")
+	f.wants("/api/v1/rounds/1.tlog-proof", "index 1")
 }
 
 // With every place for a long poll taken, requests that need not wait still get through.
@@ -82,7 +83,7 @@ func TestEachLimitOnAReadersWorkHoldsAlone(t *testing.T) {
 		f.publish(slices.Repeat([]string{"post"}, 2)...)
 	}
 	s := &site{fed: f.current, archive: f.archive}
-	if c := newTimelineItem(f.Rounds[0], matchAll, 1); len(c.Shown) != 1 {
+	if c, _ := s.item(0, matchAll, 1); len(c.Shown) != 1 {
 		t.Errorf("a card for one post shows %d", len(c.Shown))
 	}
 	for _, limit := range []scanLimits{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"iter"
 	"net/http"
 	"slices"
@@ -14,7 +15,7 @@ import (
 
 const (
 	heldPiece   = 64 << 10 // bytes in one write of a body that is in memory
-	storedPiece = 16 << 10 // and of one that is not: all that its reader can hold by not reading
+	storedPiece = 8 << 10 // and of one that is not: all that its reader can hold by not reading
 
 	// maxStall is how long a reader may take over one write. The kernel accepts writes in bursts of
 	// about 64 KiB, so this lets a line of 2 kbit/s take a reply of any size.
@@ -48,11 +49,18 @@ func heldContent(l *loan) content {
 	}, l.dropped, l.release}
 }
 
-// storedContent lets go of a body, and reads it again as its reader takes it. So no reader needs
+// storedContent reads a body now, and again with readAt as its reader takes it. So no reader needs
 // room that another holds. If the body has changed meanwhile, the last piece is not sent.
-func storedContent(body []byte, readAt func(p []byte, offset int64) error) content {
-	sum, size := sha256.Sum256(body), len(body)
-	return content{sum, size, func(yield func([]byte) bool) {
+func storedContent(body *io.SectionReader, readAt readAtFunc) (*content, error) {
+	return checkedContent(body, readAt)
+}
+
+// checkedContent is storedContent for any body. It asks readAt for the pieces once, in order.
+func checkedContent(body io.Reader, readAt readAtFunc) (*content, error) {
+	whole := sha256.New()
+	length, err := io.Copy(whole, body)
+	sum, size := [sha256.Size]byte(whole.Sum(nil)), int(length)
+	return &content{sum, size, func(yield func([]byte) bool) {
 		buffer, hash := make([]byte, min(size, storedPiece)), sha256.New()
 		for offset := 0; offset < size; offset += storedPiece {
 			piece := buffer[:min(size-offset, storedPiece)]
@@ -63,7 +71,7 @@ func storedContent(body []byte, readAt func(p []byte, offset int64) error) conte
 				break
 			}
 		}
-	}, context.Background(), func() {}}
+	}, context.Background(), func() {}}, err
 }
 
 // send does without [http.ServeContent], whose buffer a slow reader would hold as well.

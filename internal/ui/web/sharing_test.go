@@ -3,7 +3,10 @@ package web
 import (
 	"context"
 	"fmt"
+	"net"
+	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -29,6 +32,25 @@ func TestUnreadRepliesDoNotKeepALargerOneFromAnotherAddress(t *testing.T) {
 	})
 }
 
+// Two readers at addresses of their own want large rounds at once, while an attacker holds one reply.
+func TestOneUnreadReplyDoesNotCutOffOneOfTwoOtherReaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		for _, posts := range []int{5000, 4000, 100} {
+			f.publish(fullPosts("\x01", posts)...)
+		}
+		p := newPort(t, f.handler)
+		p.ask(66, "/api/v1/rounds/1", "")
+		readers := []net.Conn{p.ask(1, "/api/v1/rounds/0", ""), p.ask(2, "/api/v1/rounds/2", "")}
+		synctest.Wait()
+		for _, reader := range readers {
+			if _, err := take(reader, func() {}); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
+
 // Behind a proxy or Tor, a reader can have the attacker's address.
 func TestAnAttackerKeepsNoRoundFromAReaderAtItsOwnAddress(t *testing.T) {
 	slowtest.Mark(t)
@@ -43,7 +65,9 @@ func TestAnAttackerKeepsNoRoundFromAReaderAtItsOwnAddress(t *testing.T) {
 		"connections":    {"/api/v1/rounds/0.bin", maxConnections, "/icon.svg?%d"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Mark(t, "shared-address")
+			if name == "connections" {
+				knownbug.Mark(t, "shared-address")
+			}
 			synctest.Test(t, func(t *testing.T) {
 				f := newFixture(t)
 				for range 13 {
@@ -80,23 +104,33 @@ func TestAnAttackerKeepsNoRoundFromAReaderAtItsOwnAddress(t *testing.T) {
 	})
 }
 
-// Two readers leave a round's JSON unread. The whole web has a budget of 100 MB.
+// Two readers leave a round's JSON unread, and others ask for its other forms. All that those requests
+// allocate counts, so this test must not run beside others. The whole web has a budget of 100 MB.
 func TestVeryLargeRoundsKeepTheWebInItsBudget(t *testing.T) {
 	slowtest.Mark(t)
-	t.Parallel()
-	knownbug.Mark(t, "large-json")
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		var stuck atomic.Int64
-		for n := range 2 {
+		for range 2 {
 			f.publish(fullPosts("\x01", 55_000)...)
-			ctx, hangUp := context.WithCancel(t.Context())
-			request := httptest.NewRequest("GET", fmt.Sprint("/api/v1/rounds/", n), nil)
-			go f.handler.ServeHTTP(stuckWriter{httptest.NewRecorder(), ctx, hangUp, &stuck}, request)
-			synctest.Wait()
 		}
-		if held := stuck.Load(); held > 100e6 {
-			t.Errorf("they hold %d bytes", held)
+		for range 3 { // so that round 0 is on disk, and round 1 still in memory
+			f.publish()
+		}
+		for n := range 2 {
+			for _, path := range []string{
+				"/api/v1/rounds/%d", "/api/v1/rounds/%d.bin", "/api/v1/rounds/%d.tlog-proof", "/round/%d?from=50000", "/round/%d/post/55000",
+			} {
+				var before, after runtime.MemStats
+				runtime.ReadMemStats(&before)
+				ctx, hangUp := context.WithCancel(t.Context())
+				w := stuckWriter{httptest.NewRecorder(), ctx, hangUp, new(atomic.Int64)}
+				go f.handler.ServeHTTP(w, httptest.NewRequest("GET", fmt.Sprintf(path, n), nil))
+				synctest.Wait()
+				runtime.ReadMemStats(&after)
+				if used := after.TotalAlloc - before.TotalAlloc; used > 5e6 || w.Code != http.StatusOK || w.stuck.Load() == 0 {
+					t.Errorf("%s of round %d: status %d, and it took %d bytes", path, n, w.Code, used)
+				}
+			}
 		}
 	})
 }

@@ -15,7 +15,7 @@ func (s *site) checkpoint(*http.Request) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	round, err := s.round(n)
+	round, err := s.round(n, nil)
 	if err != nil {
 		return reply{}, err
 	}

@@ -26,7 +26,7 @@ var (
 type timelineItem struct {
 	record.Summary               // of the newest, in a run
 	First          uint64        // the oldest round of a run
-	Round          *record.Round // nil for a run
+	Round          *record.Round // without its lists; nil for a run
 	Shown          []numberedPost
 	More           int // posts that matched and are not shown
 }
@@ -37,23 +37,32 @@ type numberedPost struct {
 	record.Post
 }
 
-func matchAll(string) bool { return true }
+// A matcher picks posts by their number in the round, or by their text.
+type matcher func(number int, text []byte) bool
 
-func newTimelineItem(r *record.Round, match func(string) bool, limit int) timelineItem {
-	c := timelineItem{First: r.Number, Round: r, Summary: record.Summary{
-		Number: r.Number, Outcome: r.Outcome, Closed: r.Closed,
-		Participants: r.Participants, Convicted: len(r.Convicted), Posts: len(r.Posts),
-	}}
-	for i, post := range r.Posts {
+func matchAll(int, []byte) bool { return true }
+
+// item reads round n, and keeps up to limit of the posts that match.
+func (s *site) item(n uint64, match matcher, limit int) (timelineItem, error) {
+	c := timelineItem{First: n}
+	r, err := s.round(n, func(number int, post storedPost) {
 		switch {
-		case !match(post.Text):
+		case !match(number, post.text):
 		case len(c.Shown) < limit:
-			c.Shown = append(c.Shown, numberedPost{r.Number, i + 1, post})
+			c.Shown = append(c.Shown, numberedPost{n, number, post.forPage()})
 		default:
 			c.More++
 		}
+	})
+	if err != nil {
+		return timelineItem{}, err
 	}
-	return c
+	c.Summary = record.Summary{
+		Number: n, Outcome: r.Outcome, Closed: r.Closed,
+		Participants: r.Participants, Convicted: len(r.Convicted), Posts: r.count,
+	}
+	c.Round, r.Convicted, r.Next = r.Round, nil, record.Terms{}
+	return c, nil
 }
 
 // summaries returns up to count rounds before the given one, newest first.
@@ -76,7 +85,7 @@ func (s *site) summaries(before uint64, count int) ([]record.Summary, error) {
 // timeline walks back from the round before the given one, as far as limit
 // allows. It returns the items, newest first, and the last round it looked at.
 func (s *site) timeline(
-	before uint64, limit scanLimits, match func(string) bool,
+	before uint64, limit scanLimits, match matcher,
 ) (items []timelineItem, oldest uint64, err error) {
 	summaries, err := s.summaries(before, limit.leaves)
 	if err != nil {
@@ -90,11 +99,10 @@ func (s *site) timeline(
 		last := len(items) - 1
 		switch {
 		case summary.Posts > 0:
-			r, err := s.round(summary.Number)
+			c, err := s.item(summary.Number, match, limit.perRound)
 			if err != nil {
 				return nil, 0, err
 			}
-			c := newTimelineItem(r, match, limit.perRound)
 			limit.opened, limit.posts, limit.shown = limit.opened-1, limit.posts-c.Posts, limit.shown-len(c.Shown)
 			items = append(items, c)
 		case last >= 0 && items[last].Round == nil && items[last].Outcome == summary.Outcome:

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"math"
 	"net/http"
 	"strconv"
@@ -20,7 +21,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/ui/style"
-	"github.com/lanternwall/lanternwall/record"
 )
 
 // An Archive has verified rounds 0 to NextRound()-1, as an [archive.Archive] does.
@@ -28,7 +28,7 @@ import (
 type Archive interface {
 	NextRound() uint64
 	Wait(ctx context.Context, n uint64) error
-	Bytes(n uint64) ([]byte, error)
+	View(n uint64, use func(encoded *io.SectionReader) error) error
 	ReadAt(n uint64, p []byte, offset int64) error
 	Leaves(from uint64, count int) ([][]byte, error)
 	Hashes(level int, from uint64, count int) ([]tlog.Hash, error)
@@ -133,13 +133,13 @@ func Handler(fed func() *federation.Federation, source Archive, o Options) http.
 	return mux
 }
 
-// A reply is a whole response, made before any of it is sent.
+// A reply is what an endpoint makes in its turn.
 type reply struct {
 	contentType, cache string
 	body               []byte
 
-	// readAt, if set, reads any part of the body again.
-	readAt func(p []byte, offset int64) error
+	// stored, if set, takes the place of body. It is read from the archive as its reader takes it.
+	stored *content
 }
 
 func newReply(contentType, cache string, body []byte) reply {
@@ -207,8 +207,8 @@ func (s *site) routeGroup(
 			p := asHTTPError(err)
 			rep, status = explain(r, p), p.Status
 		}
-		if rep.readAt != nil {
-			return response{status, rep.contentType, rep.cache, storedContent(rep.body, rep.readAt)}, nil
+		if rep.stored != nil {
+			return response{status, rep.contentType, rep.cache, *rep.stored}, nil
 		}
 		held := pool.acquire(connlimit.Subnet(r.Context()), rep.body)
 		return response{status, rep.contentType, rep.cache, heldContent(held)}, held.dropped.Err()
@@ -269,12 +269,4 @@ func setSecurityHeaders(h http.Header) {
 	h.Set("Referrer-Policy", "no-referrer")
 	h.Set("Cross-Origin-Opener-Policy", "same-origin")
 	h.Set("Access-Control-Allow-Origin", "*") // all of it is public, and there are no cookies
-}
-
-func (s *site) round(n uint64) (*record.Round, error) {
-	b, err := s.archive.Bytes(n)
-	if err != nil {
-		return nil, err
-	}
-	return record.ParseRound(b)
 }

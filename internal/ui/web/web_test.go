@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"html"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -176,7 +177,10 @@ type countingSource struct {
 	opened int
 }
 
-func (c *countingSource) Bytes(n uint64) ([]byte, error) { c.opened++; return c.Archive.Bytes(n) }
+func (c *countingSource) View(n uint64, use func(*io.SectionReader) error) error {
+	c.opened++
+	return c.Archive.View(n, use)
+}
 
 // However much there is, a page reads little, and its links lead to the rest.
 func TestWorkIsBoundedAndNothingIsSkipped(t *testing.T) {

@@ -1,0 +1,49 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/lanternwall/lanternwall/internal/sys/spool"
+)
+
+// View shows what [Archive.Bytes] returns to use, without loading it. The round does not change until
+// use returns, so use must be quick and must not call the archive.
+func (a *Archive) View(n uint64, use func(encoded *io.SectionReader) error) error {
+	a.mu.Lock()
+	onDisk := n < a.next && (n+cachedRounds < a.next || a.recent[n%cachedRounds] == nil)
+	a.mu.Unlock()
+	if onDisk {
+		if intact, err := a.viewOnDisk(n, use); intact {
+			return err
+		}
+	}
+	b, err := a.Bytes(n) // which knows what to do about damage
+	if err != nil {
+		return err
+	}
+	return use(io.NewSectionReader(bytes.NewReader(b), 0, int64(len(b))))
+}
+
+// viewOnDisk calls use only if round n is intact.
+func (a *Archive) viewOnDisk(n uint64, use func(*io.SectionReader) error) (intact bool, err error) {
+	a.rewriteMu.RLock()
+	defer a.rewriteMu.RUnlock()
+	var encoded *io.SectionReader
+	if separate, err := os.Open(separatePath(a.dir, n)); err == nil {
+		defer separate.Close()
+		encoded, intact = spool.Salt(n).Section(separate, 0)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		if e, err := a.readIndex(n); err == nil {
+			encoded, intact = spool.Salt(n).Section(a.rounds, e.Offset)
+		}
+	}
+	if !intact {
+		return false, nil
+	}
+	a.noteRead(n, nil)
+	return true, use(encoded)
+}
