@@ -15,7 +15,7 @@ import (
 
 const (
 	heldPiece   = 64 << 10 // bytes in one write of a body that is in memory
-	storedPiece = 8 << 10 // and of one that is not: all that its reader can hold by not reading
+	storedPiece = 8 << 10  // and of one that is not: all that its reader can hold by not reading
 
 	// maxStall is how long a reader may take over one write. The kernel accepts writes in bursts of
 	// about 64 KiB, so this lets a line of 2 kbit/s take a reply of any size.

@@ -32,6 +32,16 @@ func TestUnreadRepliesDoNotKeepALargerOneFromAnotherAddress(t *testing.T) {
 	})
 }
 
+// The same for replies that wait in memory, as a round's JSON once did.
+func TestASubnetWithASingleReaderIsDroppedLast(t *testing.T) {
+	var pool bodyPool
+	pool.acquire("attacker", make([]byte, maxSendingLarge/4))
+	pool.acquire("attacker", make([]byte, maxSendingLarge/4+1))
+	if pool.acquire("reader", make([]byte, maxSendingLarge*5/8)).dropped.Err() != nil {
+		t.Error("two small bodies keep out a large one")
+	}
+}
+
 // Two readers at addresses of their own want large rounds at once, while an attacker holds one reply.
 func TestOneUnreadReplyDoesNotCutOffOneOfTwoOtherReaders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
