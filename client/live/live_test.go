@@ -203,22 +203,27 @@ func testWithRealServers(t *testing.T, n *localnet.Net, plain int) {
 	t.Run("a restored folder keeps its post", func(t *testing.T) {
 		s := join(t, client.Config{}, n.Invite(20))
 		s.run(client.Config{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }})
-		must.Get(s.Post("in the backup"))
+		id := must.Get(s.Post("in the backup"))
 		s.stop()
 		backup := must.Get(s.Memory.ReadFile(folder.OutboxFile))
 		s.run(client.Config{})
 		eventually(t, "the post published", func() bool { return len(s.Waiting()) == 0 })
 		s.stop()
+		first := s.published[id]
 		s.Memory.WriteFile(folder.OutboxFile, backup)
 		s.run(client.Config{})
-		eventually(t, "the post kept", func() bool {
+		// A reader that is sent that round recognises its post there, perhaps before three servers have answered.
+		eventually(t, "the post kept or recognised", func() bool {
 			queue := s.Waiting()
-			if len(queue) == 0 {
-				t.Fatal("it was published again")
-			}
-			return queue[0].Kept == client.Copied
+			return len(queue) == 0 || queue[0].Kept == client.Copied
 		})
 		s.stop()
+		if len(s.Waiting()) == 0 {
+			t.Logf("published in round %d, and seen in round %d", first, s.published[id])
+			if s.published[id] != first {
+				t.Error("it was published again")
+			}
+		}
 	})
 
 	t.Run("through a proxy", func(t *testing.T) { testProxy(t, n) })
