@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -33,5 +34,17 @@ func TestTheLeastCrowd(t *testing.T) {
 		if got := leastCrowd(c.before, 10); got != c.want {
 			t.Errorf("%s: it is %d, want %d", name, got, c.want)
 		}
+	}
+}
+
+// Whoever has thinned the crowd by steps can give it back, and then take it away at once.
+func TestOneThinRoundInFiveDoesNotExcuseTheNext(t *testing.T) {
+	knownbug.Mark(t, "thin-by-steps")
+	var before []record.Summary
+	for _, crowd := range []int{120, 93, 72, 54, 36, 120, 120, 120, 120} {
+		before = append(before, record.Summary{Outcome: record.Published, Participants: crowd})
+	}
+	if least := leastCrowd(before, 20); least <= 36 {
+		t.Errorf("after four rounds of 120 and no abort, a round of %d is opened", least)
 	}
 }
