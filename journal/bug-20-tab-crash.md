@@ -28,6 +28,7 @@ We did not build these:
 - Each message from a browser costs a request's headers. Each 64 KiB of an upload costs a round trip.
 - A browser has a second connection to its entry, which counts as a reader's. So a flood of the web port can now delay a browser that is already connected.
   Subnets take turns there, but behind a proxy all are one subnet.
+  With whole tables and rounds of 10 s, 1,200 connections to each server from a browser's own address kept it out until the flood ended. With factored tables they did not.
 - A browser may use one connection for requests of two tunnels. A server can then tell which member is checking for moves. It could already tell by the address.
 - The server's own HTTPS now takes records of 16 KiB from anyone, where it took 8 KiB. Browsers send bodies in such records.
 
@@ -35,5 +36,8 @@ We did not build these:
 
 `TestNoServerCanCrashATab` floods Chromium in six ways, with 2,200 MiB each. The browser hung up after 6 to 88 MiB, and the tab grew by 11 MiB.
 The test also fails if the page opens a WebSocket, as it did before the fix. It replaces the two tests that showed the bug, which needed one.
-`internal/ui/web/stream_test.go` tests the server's end. Firefox was run once, and so were whole tables. Safari and phones were not tried, nor was a real browser over HTTPS.
+`internal/ui/web/stream_test.go` tests the server's end. Firefox was run once, and so were whole tables. Safari and phones were not tried.
+A reviewer ran Chromium against the server's own HTTPS, with both kinds of table, and it missed no round.
 The abuses of the WebSocket were played once through 500 such tunnels, and grew a server by up to 98 MB. No test repeats that.
+The test of "nothing before the press" failed once on a busy machine. It saw one request for the tunnel of a page that had just been left, most likely made before that.
+It now lets two rounds end before it takes its next step, and still allows no request after that step.

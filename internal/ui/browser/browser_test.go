@@ -295,6 +295,8 @@ func nothingBeforeThePress(t *testing.T, r *testFederation) {
 	seen := func(p phone, step func()) (requests []string) {
 		p.do(chromedp.Navigate("about:blank"))
 		reader := bulletin.NewReader(r.Federation)
+		// A request that the client made before its page was left may still be on its way.
+		must.Get(reader.Wait(t.Context(), must.Get(reader.Latest(t.Context())).Number+2))
 		now := must.Get(reader.Latest(t.Context())).Number
 		p.with(func() { p.requests = nil })
 		step()
