@@ -107,20 +107,73 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [17](bug-17-slow-subscriber.md) | A peer that read slowly kept published rounds, and their seeds, in memory |
 | [18](bug-18-forward-budget.md) | Colluding members could use up an honest entry's forwards |
 | [19](bug-19-herding.md) | One liar had a client demote all five honest servers |
+| [20](bug-20-tab-crash.md) | A browser reaches the servers by plain requests, so that none can crash its tab |
+| [21](bug-21-unread-replies.md) | One address could keep rounds from readers, and one liar could then hide a post |
+| [22](bug-22-web-overload.md) | One address could shut the API, and odd posts took the site over its budget |
 | [23](bug-23-retired-keys.md) | A retired server kept its keys, and said that it had overwritten them |
 | [24](bug-24-source-traces.md) | A source left four kinds of trace |
+| [25](bug-25-checker-allowances.md) | The drill's checker passed histories that break a promise |
+| [27](bug-27-thin-round.md) | A round was published with a fraction of its crowd |
+| [28](bug-28-keyless-serving.md) | A rebuilt server said `serving` while it could open no submission |
 | [29](bug-29-own-offers.md) | A client on a slow line was kept out of every round by its own offers |
 | [30](bug-30-kept-out.md) | Two censors kept chosen clients out of a round |
+| [31](bug-31-clock-jump.md) | Clocks that were ahead for seconds stopped the bulletin until that time came |
 | [32](bug-32-withheld-halt.md) | Withholding a post of the newest round could halt the bulletin |
+| [33](bug-33-two-disks.md) | With two sound disks left, the log never came back |
 | [36](bug-36-paused-clock.md) | After its machine was paused, a client said "Connected" and never took part again |
 | [37](bug-37-page-after-sleep.md) | After sleep, the page said that Lanternwall had stopped |
 | [38](bug-38-sent-shown-waiting.md) | After a restart, a post that had left was shown as waiting |
+| [39](bug-39-suspended-unsettled.md) | A suspended or removed member can settle its last rounds |
 | [40](bug-40-cancel-blocked.md) | A frozen terminal kept a post from being cancelled, and `post` could wait for ever |
-| [43](bug-43-client-stuck.md) | A client leaked sockets, and can still be stuck on old addresses or an old key |
+| [41](bug-41-partial-round.md) | A reader's page shows only whole rounds, and a client adds up no old trouble |
+| [42](bug-42-slow-reader.md) | A reader on a slow line failed or hung |
+| [43](bug-43-client-stuck.md) | A client leaked sockets, and could be stuck on old addresses or an old key |
+| [44](bug-44-damaged-file.md) | One damaged file kept a server down, and a damaged old round was never fetched again |
 | [45](bug-45-false-status.md) | `status` said three things that were false |
 | [46](bug-46-withheld-record.md) | A withheld text was not overwritten in the unsigned record |
 | [47](bug-47-search-case.md) | Search missed some Greek and Turkish words |
+| [48](bug-48-vote-void-failure.md) | Two tests failed once at `vote void`, and the error hid its cause |
 | [49](bug-49-serving-after-partition.md) | A server said `serving` on old blocks, after a partition |
 | [50](bug-50-damaged-vote.md) | A damaged vote passed for a torn end |
 | [51](bug-51-versions.md) | Programs with different rules would have disagreed in silence |
 | [52](bug-52-head-in-offer.md) | A client shows a server no head between an offer and its body |
+| [53](bug-53-votes-cut-short.md) | A file of votes that was cut short passed for a power cut |
+| [54](bug-54-snapshot-of-a-fork.md) | A snapshot of a second history replaced a true ledger |
+| [55](bug-55-late-after-power-cut.md) | After a power cut with one server silent, the others are two periods late |
+| [58](bug-58-receipt-unsaved.md) | A server that could not write still signed receipts |
+| [66](bug-66-hanging-source.md) | One hanging source kept a mirror at 503 |
+| [67](bug-67-rebinding.md) | A web page could read the private port through an operator's browser |
+| [68](bug-68-kept-failure.md) | One failed read kept a recent round from clients |
+| [74](bug-74-shutdown-cancels.md) | A shutdown erased a post that was called `queued` |
+| [75](bug-75-mirrors-vouch.md) | Mirrors that named each other called an old round the newest |
+| [76](bug-76-last-copy.md) | Rebuilding by the guide lost a text that two servers had never withheld |
+| [77](bug-77-withhold-between-eras.md) | `withhold` during a change of era ended the server |
+| [78](bug-78-full-disk-between-eras.md) | A disk that was full during a change of era left its operator unable to vote |
+| [79](bug-79-review-interrupted.md) | `post --kept` said "nothing was changed" after it had sent a post |
+| [80](bug-80-planted-audit.md) | Statements planted before an upgrade could split the ledger |
+| [81](bug-81-restored-after-upgrade.md) | A folder restored after the upgrade keeps its posts, and asks |
+| [82](bug-82-deleted-outbox.md) | A deleted outbox is not taken for a copied folder |
+| [83](bug-83-reader-gap.md) | A reader fetches the rounds that it missed, or names them |
+| [84](bug-84-withheld-list-cut.md) | A list of withheld posts that is cut short is refused |
+| [85](bug-85-fuller-copy.md) | A fuller copy of a kept round replaces its notices |
+| [86](bug-86-live-page.md) | An open page calls nothing the newest while its server does not |
+| [87](bug-87-mirror-moves.md) | A mirror remembers the servers that have moved |
+| [88](bug-88-other-port.md) | `status` says when a server listens on another port than it announces |
+| [89](bug-89-vote-renewal.md) | `vote` says that a vote cannot be renewed |
+| [90](bug-90-mended-away.md) | A few seconds of read errors made the repair erase sound rounds |
+| [93](bug-93-drip-after-outage.md) | One liar that dripped stopped `read` for good after a short outage |
+| [94](bug-94-largest-reply.md) | Two unread replies kept a larger one from other addresses |
+| [95](bug-95-web-memory.md) | Odd posts and many idle readers together take the web just over its budget |
+| [96](bug-96-earlier-mark.md) | After an upgrade, one missing server stopped the other six |
+| [97](bug-97-planted-clock-vote.md) | Two liars could keep upgraded ledgers different for ever |
+| [99](bug-99-id-on-the-page.md) | The page keeps nothing that shows which post was its owner's |
+| [102](bug-102-lost-forwards.md) | Lost forwards thinned a round for which all seven vouched |
+| [103](bug-103-thin-by-steps.md) | One thin round in five keeps the rule on fallen crowds from applying |
+| [108](bug-108-busy-source.md) | A follower of named sources took a notice while another source was busy |
+| [109](bug-109-large-rounds.md) | Very large rounds took the web over its budget |
+| [110](bug-110-shared-address.md) | An attacker who shares a reader's address can still hinder that reader |
+| [111](bug-111-late-cancel.md) | The page offered a Cancel that could not work |
+| [112](bug-112-endless-steps.md) | `post` lost sight of a post that was retried for days |
+| [113](bug-113-small-clock-errors.md) | Small errors of a client's clock were not corrected |
+| [114](bug-114-kept-answers.md) | `post --kept` dropped the answers after one that failed |
+| [115](bug-115-stale-backoff.md) | A round that already lacked a text waited an hour to be mended |

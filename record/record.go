@@ -129,7 +129,7 @@ func (o Outcome) Reason() string {
 	case Opening:
 		return "the first two rounds, and the first two after a change of servers or rules, only announce the terms of the next"
 	case TooFew:
-		return "too few took part to hide a source, so nothing was opened"
+		return "too few took part to hide a source, or far fewer than usual, so nothing was opened"
 	case Overfull:
 		return "more posts arrived than the table could hold"
 	case GaveUp:
