@@ -61,6 +61,9 @@ A reviewer of this fix gave 40,000 made-up histories to the old checker and the 
 One excuse is new on purpose: a round may stall if three servers could not vouch for it, though never three at once. That is the cost of [bug 27's fix](bug-27-thin-round.md).
 By their plans, no drill of CI's has such a round that was not excused before.
 
+The reviewer also played drills, one at a time on five cores. *Deadlock* failed: two obstructing servers kept the log from deciding for 5.1 s, so a round aborted as stalled.
+Three of 37 obstructed blocks lost an honest proposer's attempt as well. Why was not established, and it is not mended. The limit of 5 s is as it was, and the older code passed its one run.
+
 ## What it still cannot see
 
 - If a hostile server is needed for a quorum, a round may have any crowd above the minimum. No rule checks the bound on a fallen crowd.
