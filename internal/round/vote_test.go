@@ -71,6 +71,25 @@ func TestAServerVouchesOnlyIfTheLogRanWhileClientsSent(t *testing.T) {
 	}
 }
 
+// Two liars have kept the log still for just over five seconds. No client is lost by that.
+func TestASilenceThatBarelyCountsAsAStallCostsNoRound(t *testing.T) {
+	defer func(usual *federationtest.Federation) { fed = usual }(fed)
+	fed = federationtest.New(federationtest.Options{Seed: "stand", Tables: federation.Whole, Period: 10 * time.Second})
+	for gap, want := range map[time.Duration]ledger.Statement{5200 * time.Millisecond: closeVote, 6 * time.Second: stallVote} {
+		withServer(t, gap.String(), func(s *testServer) {
+			for time.Until(s.round.Terms.Deadline) > fed.Period*9/10 {
+				s.log(nil)
+			}
+			s.BlockApplied(s.Apply(nil))
+			time.Sleep(gap)
+			s.log(nil)
+			if got, _ := s.vote(silence(0, 0)); got != want {
+				s.T.Errorf("it voted %#v", got)
+			}
+		})
+	}
+}
+
 // The log may run while a record waits for its signatures. Clients then lack the next terms.
 func TestAServerVouchesOnlyIfTheTermsWereOutInTime(t *testing.T) {
 	for left, want := range map[time.Duration]ledger.Statement{
