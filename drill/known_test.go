@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/drill/check"
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 )
 
@@ -70,6 +71,13 @@ func sortOut(drill string, violations []string) (known, others []string) {
 		}
 	}
 	return known, others
+}
+
+// Two liars slow the log until the terms of later rounds are out too late.
+func TestSprint(t *testing.T) {
+	wanted(t, "sprint")
+	knownbug.MarkSometimes(t, "short-period")
+	playOne(t, "sprint", "workloads/load/sprint.json", federation.Factored, nil)
 }
 
 func TestAMarkCoversOneRuleOfOneDrill(t *testing.T) {

@@ -170,6 +170,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [102](bug-102-lost-forwards.md) | Lost forwards thinned a round for which all seven vouched |
 | [103](bug-103-thin-by-steps.md) | One thin round in five keeps the rule on fallen crowds from applying |
 | [105](bug-105-short-silence.md) | Two obstructing servers aborted a round that had everyone |
+| [106](bug-106-short-period.md) | At a period of 5 s, two liars abort rounds |
 | [108](bug-108-busy-source.md) | A follower of named sources took a notice while another source was busy |
 | [109](bug-109-large-rounds.md) | Very large rounds took the web over its budget |
 | [110](bug-110-shared-address.md) | An attacker who shares a reader's address can still hinder that reader |
