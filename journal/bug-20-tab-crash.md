@@ -29,6 +29,7 @@ We did not build these:
 - A browser has a second connection to its entry, which counts as a reader's. So a flood of the web port can now delay a browser that is already connected.
   Subnets take turns there, but behind a proxy all are one subnet.
   With whole tables and rounds of 10 s, 1,200 connections to each server from a browser's own address kept it out until the flood ended. With factored tables they did not.
+  That was [bug 100](bug-100-browser-uploads.md). Only a flood of new connections can still do it.
 - A browser may use one connection for requests of two tunnels. A server can then tell which member is checking for moves. It could already tell by the address.
 - The server's own HTTPS now takes records of 16 KiB from anyone, where it took 8 KiB. Browsers send bodies in such records.
 

@@ -3,12 +3,14 @@
 package tunnel
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"io"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,7 +20,35 @@ const BodyRead = 4 << 10
 // Streams holds the tunnels of browsers. The server's bytes go down one response that never ends, and
 // the browser's come in further requests, which name the tunnel. The zero Streams is ready to use.
 type Streams struct {
-	open sync.Map // the writing end of each tunnel's pipe, by its name
+	open sync.Map // each tunnel's *inlet, by its name
+}
+
+// An inlet is the writing end of a tunnel's pipe.
+type inlet struct {
+	net.Conn
+	trusted   atomic.Bool // the client inside the tunnel is enrolled
+	passTaken atomic.Bool // and no body has come since
+}
+
+func (s *Streams) find(name string) (*inlet, bool) {
+	value, _ := s.open.Load(name)
+	in, ok := value.(*inlet)
+	return in, ok
+}
+
+// Trusted reports whether the named tunnel is an enrolled client's. Such a client pays for each piece
+// that is read from its tunnel.
+func (s *Streams) Trusted(name string) bool {
+	in, ok := s.find(name)
+	return ok && in.trusted.Load()
+}
+
+// TakePass reports whether read begins a request for a trusted tunnel, and that tunnel had a pass. It
+// has one at most, and gets the next by delivering a body. So its client pays for each pass too.
+func (s *Streams) TakePass(read []byte) bool {
+	query, isUpload := bytes.CutPrefix(read, []byte("POST "+Path+"?"))
+	in, ok := s.find(string(query[:min(len(query), nameSize)]))
+	return isUpload && ok && in.trusted.Load() && !in.passTaken.Swap(true)
 }
 
 // The last header keeps nginx from holding bytes back.
@@ -34,8 +64,8 @@ func (s *Streams) Accept(w http.ResponseWriter) (net.Conn, error) {
 	}
 	name := rand.Text()[:nameSize]
 	reading, writing := net.Pipe()
-	c := &stream{Conn: raw, incoming: reading}
-	s.open.Store(name, writing)
+	c := &stream{Conn: raw, incoming: reading, inlet: &inlet{Conn: writing}}
+	s.open.Store(name, c.inlet)
 	go func() {
 		raw.Read(make([]byte, 1)) // nothing more should come, so this waits for either end to hang up
 		s.open.Delete(name)
@@ -51,26 +81,31 @@ func (s *Streams) Accept(w http.ResponseWriter) (net.Conn, error) {
 
 // Receive passes a request's body to the tunnel that its query names. It answers once the tunnel's
 // reader has taken all of it, so the server holds nothing for a browser that sends too fast.
-func (s *Streams) Receive(w http.ResponseWriter, r *http.Request) {
+func (s *Streams) Receive(w http.ResponseWriter, r *http.Request) (delivered bool) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
-	if writing, ok := s.open.Load(r.URL.RawQuery); ok && r.ContentLength > 0 && r.ContentLength <= maxBody {
-		pipe := writing.(net.Conn)
+	if pipe, ok := s.find(r.URL.RawQuery); ok && r.ContentLength > 0 && r.ContentLength <= maxBody {
 		defer context.AfterFunc(r.Context(), func() { pipe.Close() })() // a stream cannot go on after a gap
 		if _, err := io.CopyBuffer(pipe, r.Body, make([]byte, BodyRead)); err == nil {
+			pipe.passTaken.Store(false)
 			w.WriteHeader(http.StatusNoContent)
-			return
+			return true
 		}
 		pipe.Close()
 	}
 	w.Header().Set("Connection", "close")
 	w.WriteHeader(http.StatusGone)
+	return false
 }
 
 // A stream is the server's end of a browser's tunnel.
 type stream struct {
 	net.Conn // carries the response
 	incoming net.Conn
+	inlet    *inlet
 }
+
+// Trust records that the client inside the tunnel is enrolled.
+func (c *stream) Trust() { c.inlet.trusted.Store(true) }
 
 func (c *stream) Read(p []byte) (int, error) { return c.incoming.Read(p) }
 

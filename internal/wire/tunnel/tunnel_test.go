@@ -155,7 +155,7 @@ func TestOnlyABoundedBodyForAnOpenTunnelIsRead(t *testing.T) {
 	reading, writing := net.Pipe()
 	defer reading.Close()
 	go io.Copy(io.Discard, reading)
-	s.open.Store("open", writing)
+	s.open.Store("open", &inlet{Conn: writing})
 	for _, c := range []struct {
 		name   string
 		length int64
