@@ -167,6 +167,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [96](bug-96-earlier-mark.md) | After an upgrade, one missing server stopped the other six |
 | [97](bug-97-planted-clock-vote.md) | Two liars could keep upgraded ledgers different for ever |
 | [99](bug-99-id-on-the-page.md) | The page keeps nothing that shows which post was its owner's |
+| [100](bug-100-browser-uploads.md) | A flood of requests from a browser's address kept it out of rounds |
 | [102](bug-102-lost-forwards.md) | Lost forwards thinned a round for which all seven vouched |
 | [103](bug-103-thin-by-steps.md) | One thin round in five keeps the rule on fallen crowds from applying |
 | [105](bug-105-short-silence.md) | Two obstructing servers aborted a round that had everyone |
@@ -179,3 +180,6 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [113](bug-113-small-clock-errors.md) | Small errors of a client's clock were not corrected |
 | [114](bug-114-kept-answers.md) | `post --kept` dropped the answers after one that failed |
 | [115](bug-115-stale-backoff.md) | A round that already lacked a text waited an hour to be mended |
+| [127](bug-127-lone-member.md) | Two liars and one member could abort every second round |
+| [128](bug-128-late-silence.md) | Client ports that go silent within a round thin it |
+| [129](bug-129-censored-crowd.md) | Three faulty servers can still thin a round, or have the crowd blamed |

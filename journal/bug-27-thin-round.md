@@ -36,6 +36,8 @@ These were considered, and not built:
 - A crowd that really falls by over a quarter at once loses three rounds. Members who are a quarter of the crowd can cause that once in 21 rounds.
 - Like any round with too few, such a round halves a factored table that has grown.
 
+On an idle machine, three runs of *smoke* at 88cf2c3 and three at 5c9168d did not differ: 0.28 s against 0.27 to 0.30 s from close to cosignature.
+
 ## What is left
 
 Censors beside a third server can still keep out a quarter of the crowd in each round, or any part after three aborts. No rule can tell that from a crowd that has shrunk.

@@ -1,23 +1,27 @@
 # The check of promises, repeated while the bugs were mended
 
 **No run lost, doubled or forged a post, and none forked or crashed.** Answers from a server that had not caught up no longer occur.
-Each promise that still broke is among [the known issues](../README.md#known-issues). One of them is new: the late start after a power cut.
+Each promise that still broke is among [the known issues](../README.md#known-issues).
 
 The check was written for the review of commit b1f8cdc, and is not in this repository. It runs seven server processes behind proxies, with real clients and readers.
 It kills, pauses, cuts off, wipes and rolls back servers, and judges the record against a list of 70 promises. It shares no code with the drill's checker.
-Those who ran it wrote none of the fixes. The machine had other work, with a load of up to 160 on 32 cores.
+Those who ran it wrote none of the fixes. The machine had other work, with a load of up to 275 on 32 cores.
 
 | commit | runs | what broke |
 | --- | --- | --- |
 | b1f8cdc, with new seeds | 9 | stale answers (bug 5), a lost vote (4), thin rounds (27, 28), clients kept out (30), a false "stalled" (41), and `serving` after a partition (49) |
 | 844c3e8, with the first fixes | 12 | a lost vote that was needed (4), the late start (2), 27, 28, 30, 35 and 41 |
 | d78fcd0, with most of the reviews' fixes, and new seeds | 9 | a lost vote that was needed (4), the late start (2), 27, 28 and 41. The runs that show 30 and 35 were not played |
+| 88cf2c3, with a new seed | 12, and 12 with new kinds of fault | 4, 27, 28, 30, 35, 41, the late start (55), and receipts from a failing disk (58). One long stall was probably the check's own doing: the machine had no free port |
+| 39fd6f0, with the fixes of thin rounds, and the same seed | 12, and 5 with new kinds of fault | 4, 30, 35, 55, part of 58, aborts at a period of 5 s (106), and what is left of thin rounds (129). Bug 41 and the aborts with no client (28) were gone |
 
-The last nine runs had 41,397 posts and 217 faults. Two later fixes, 705c213 and 9a9b3b7, have not been through this check.
+At 39fd6f0 the check also saw an extra file in one client's folder, which by reading was a write in progress. One more run was cut off before it had collected its results.
+The fixes after 39fd6f0 have not been through the whole check. They include bugs 81 to 89, 102, 105 and 127, and the second part of 58, whose own case passed.
 
 ## What was changed in the check
 
-Three runs first failed to start, because the check speaks to the client port itself. Two lines had to change. It now offers `lanternwall/2`, and reads a Status of 35 bytes, where it read 23.
+Three runs first failed to start, because the check speaks to the client port itself. Two lines had to change. It now offers the present protocol's name, and reads a Status of 35 bytes, where it read 23.
+From 39fd6f0 on, each run has a network namespace of its own.
 
 Five rules were added or tightened, and none was loosened:
 
@@ -27,9 +31,19 @@ Five rules were added or tightened, and none was loosened:
 - No post may be kept for its owner without a void or a restored folder.
 - A server that says `serving` must name the newest round.
 
-The last rule fails. A server that has just been cut off says `serving` for a few seconds while it answers 503. The longest was 5 s, at a period of 10 s. It gave no stale answer.
+The last rule failed. A server that had just been cut off said `serving` for up to 5 s while it answered 503. That was mended with [bug 28](bug-28-keyless-serving.md), and has a test.
+The checks at 88cf2c3 and 39fd6f0 had only the first four of these rules.
 
-## Not explained
+## Explained later
 
-- With two servers killed beside a liar, one round lacked 89 of 600 clients. Earlier runs of that workload lacked 5 and 1. It is probably bug 27, but a new cause was not ruled out.
-- In one run with spam, a client reported a post as published in a round that no reader saw. The record ends just before that round, so the readers had probably stopped.
+- With two servers killed beside a liar, one round lacked 89 of 600 clients. Later runs lacked 78 and 139. That is what is left of thin rounds: under a quarter is missing, so the round is opened.
+- In a run with spam, a client reported a post as published in a round that no reader saw. It happened again, and a server's log had the round. The readers had stopped.
+
+## Leads that were not followed
+
+- Feeds between servers rely on TCP to notice a dead connection. Behind a proxy that answers for a dead peer, one round waited 63 s, and its server said `serving`.
+- If a client sends two headers, a retried write of the loser might land after that of the admitted one. A restart would then have to repair those seeds.
+- Over 8,192 hostile members at one entry might overflow its queue to an honest peer. Beside two liars, that entry would then not vouch.
+- A fallen crowd halves a factored table, so an overfull round can follow.
+- A post's ID has 64 bits. Someone with a seized key, who has seen one text in a voided round and again in the bulletin, could prove authorship in about 2⁶⁴ hashes.
+- Excluded members share the budget for old rounds that are not yet read, and might get honest readers disconnected.
