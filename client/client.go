@@ -156,6 +156,7 @@ func Open(cfg Config) (*Client, error) {
 	}
 	_, err = cfg.Folder.ReadFile(folder.OutboxFile)
 	c.lostOutbox = errors.Is(err, fs.ErrNotExist)
+	c.state.BegunAnew = c.state.BegunAnew || c.lostOutbox
 	c.state.UseFederation(c.fed) // the owner may have put a new file in the folder
 	c.state.Outbox.Start(random())
 	c.unsent = c.state.Outbox.Unused()
@@ -220,7 +221,7 @@ func (c *Client) runSession(ctx context.Context, resume uint64, newEra bool) uin
 	cfg := session.Config{
 		Federation: c.fed, Enrolment: c.id.Enrolment, Key: c.id.Key, Network: n, Queue: q, Filled: q.filled,
 		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: resume, NewEra: newEra, Reads: c.id.Reads,
-		Inherited: c.state.Inherited, LostOutbox: c.lostOutbox && !newEra,
+		Inherited: c.state.Inherited, LostOutbox: c.lostOutbox && !newEra, BegunAnew: c.state.BegunAnew && !c.lostOutbox,
 	}
 	rand.Read(cfg.Seed[:])
 	if hooks.Seed != nil {

@@ -215,13 +215,14 @@ func (q *queue) Build(
 	if err == nil {
 		err = q.save()
 	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	if err != nil {
-		q.mu.Lock()
-		defer q.mu.Unlock()
 		q.state.Outbox.SatOut(round)
 		q.state.Inherited = inherited
 		return nil, err
 	}
+	q.state.BegunAnew = false
 	q.posts[round%2], q.unsent = PostID(post.ID), round+1
 	q.events.add(Event{Kind: Sent, Post: q.posts[round%2], Round: round})
 	return body, nil

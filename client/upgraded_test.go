@@ -47,6 +47,29 @@ func TestAFolderRestoredAfterTheUpgradePublishesNothingTwice(t *testing.T) {
 	})
 }
 
+// The copy's round is admitted under the older program, and is not yet out when the backup starts.
+func TestAFolderRestoredInTheRoundOfTheUpgradePublishesNothingTwice(t *testing.T) {
+	t.Parallel()
+	for _, back := range []float64{0.97, 1.001} { // before that round's deadline, and after it
+		factored.simulate(t, period, 1, func(w *testFederation) {
+			w.changeNonces()
+			w.restoreAfter(4, 0.95, true)
+			w.inherit()
+			w.do(func() { w.halted = true })
+			w.until(4, back)
+			w.run()
+			w.until(5, 0.95)
+			w.do(func() { w.halted = false })
+			w.until(10, 0.05)
+			w.wantPublished("once", 4)
+			w.wantKept(client.Copied)
+			if _, _, admitted := w.traffic(7); !admitted {
+				t.Errorf("back at %v, it has not gone on", back)
+			}
+		})
+	}
+}
+
 func TestAFolderThatMissedNoRoundAtTheUpgradeSendsItsPost(t *testing.T) {
 	t.Parallel()
 	factored.simulate(t, period, 1, func(w *testFederation) {
@@ -109,12 +132,51 @@ func TestACopyOfAnOutboxThatWasBegunAnewIsFound(t *testing.T) {
 		w.post("once")
 		w.until(6, 0.05)
 		stop := w.runCopy()
-		w.until(7, 0.05)
+		w.until(10, 0.05)
 		stop()
 		offline.Store(false)
-		w.until(14, 0.05)
-		w.wantPublished("once", 6)
+		w.until(17, 0.05)
+		w.wantPublished("once", 9)
 		w.wantKept(client.Copied)
+	})
+}
+
+// The same, but the copy starts at once, when its admission could still be taken for the lost outbox's.
+func TestAnEarlyCopyOfAnOutboxThatWasBegunAnewPublishesNothingTwice(t *testing.T) {
+	t.Parallel()
+	for _, last := range []uint64{3, 4, 5, 6} { // the copy's last round
+		factored.simulate(t, period, 1, func(w *testFederation) {
+			w.autosaves = true
+			offline := w.canGoDeaf()
+			offline.Store(true)
+			w.until(3, 0.05)
+			w.runFrom(&folderWithout{w.folder, folder.OutboxFile})
+			w.post("once")
+			w.until(3, 0.1)
+			stop := w.runCopy()
+			w.until(last+1, 0.05)
+			stop()
+			offline.Store(false)
+			w.until(14, 0.05)
+			if rounds := w.published("once"); len(rounds) != 1 {
+				t.Errorf("a copy until round %d: the post is in the rounds %v:%s", last, rounds, w.eventLog())
+			}
+		})
+	}
+}
+
+// The wait for a copy's sake ends with the new outbox's first round.
+func TestAnOutboxThatWasBegunAnewWaitsNoMoreAfterARound(t *testing.T) {
+	t.Parallel()
+	factored.simulate(t, period, 1, func(w *testFederation) {
+		w.until(3, 0.05)
+		w.runFrom(&folderWithout{w.folder, folder.OutboxFile})
+		w.until(4, 0.05)
+		w.stop()
+		w.run()
+		w.post("new")
+		w.until(5, 0.05)
+		w.wantPublished("new", 4)
 	})
 }
 

@@ -180,6 +180,9 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [113](bug-113-small-clock-errors.md) | Small errors of a client's clock were not corrected |
 | [114](bug-114-kept-answers.md) | `post --kept` dropped the answers after one that failed |
 | [115](bug-115-stale-backoff.md) | A round that already lacked a text waited an hour to be mended |
+| [119](bug-119-round-of-the-upgrade.md) | A folder restored in the round of the upgrade published its post twice |
+| [120](bug-120-early-copy.md) | An early copy of a new outbox published its post twice |
+| [121](bug-121-before-first-audit.md) | A folder restored before the first audit published its post twice |
 | [127](bug-127-lone-member.md) | Two liars and one member could abort every second round |
 | [128](bug-128-late-silence.md) | Client ports that go silent within a round thin it |
 | [129](bug-129-censored-crowd.md) | Three faulty servers can still thin a round, or have the crowd blamed |

@@ -51,7 +51,7 @@ Each test failed before its fix. The first two faults published a post twice.
   Now finding a copy writes the outbox, with posts or without. See `TestACopyThatWasFoundIsNotForgottenInACrash`.
 - At first a new kind of Holdings began the remembering, and the old kind was ignored from then on. One liar could put the new kind in a block before the upgrade.
   Every server that replayed the block would then have dropped the admissions after it. Now five Audited begin it, and Holdings has one kind again. See `TestPlantedStatementsChangeNoAdmissionInAnOlderLog`.
-  Until a federation's first audit, no copy can be found. No post has come out under this program by then.
+  Until a federation's first audit, no copy could then be found. That is [bug 121](bug-121-before-first-audit.md).
 
 ## A copy that is cut off
 

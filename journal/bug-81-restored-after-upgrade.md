@@ -20,7 +20,7 @@ The rule is only for inherited outboxes. For others it would take a new member w
 
 A member who had a post waiting, and missed a round around the upgrade, is asked once. The outbox has one more bit.
 
-One narrow case is not covered. The copy's round was decided but unpublished at the upgrade, and the backup starts before that round is out.
+At first one narrow case was not covered: the backup starts before the copy's round is out. That is [bug 119](bug-119-round-of-the-upgrade.md).
 
 ## Test
 

@@ -16,8 +16,8 @@ We did not spare all posts that were written since the start. A folder can be co
 
 ## Cost
 
-The client may sit out one round. A copy that is made and admitted within about two rounds of that start is not noticed.
-If the client is restarted before its first round, it still asks, because its outbox then looks like any old one.
+The client may sit out one round. At first a copy that was admitted within about two rounds of that start was not noticed. That is [bug 120](bug-120-early-copy.md).
+If the client is restarted before its first round, it still asks, because it may be a copy.
 
 ## Test
 

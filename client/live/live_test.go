@@ -144,6 +144,21 @@ func (s *source) publish(text string) (round uint64) {
 	return round
 }
 
+// publishAndRestore backs up an outbox with a post, publishes the post, and then runs from the backup.
+func (s *source) publishAndRestore() (id client.PostID, round uint64) {
+	s.run(client.Config{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }})
+	id = must.Get(s.Post("in the backup"))
+	s.stop()
+	backup := must.Get(s.Memory.ReadFile(folder.OutboxFile))
+	s.run(client.Config{})
+	eventually(s.t, "the post published", func() bool { return len(s.Waiting()) == 0 })
+	s.stop()
+	round = s.published[id]
+	s.Memory.WriteFile(folder.OutboxFile, backup)
+	s.run(client.Config{})
+	return id, round
+}
+
 func join(t *testing.T, cfg client.Config, invitation *federation.Invitation) *source {
 	s := &source{t: t}
 	cfg.Folder, cfg.Read = &s.Memory, true
@@ -201,17 +216,22 @@ func testWithRealServers(t *testing.T, n *localnet.Net, plain int) {
 	})
 
 	t.Run("a restored folder keeps its post", func(t *testing.T) {
+		// It is sent no digests of a round that it has not used, so only the servers can tell it of the copy.
+		s := &source{t: t}
+		must.Get(0, client.Join(t.Context(), client.Config{Folder: &s.Memory}, n.Invite(21).String()))
+		s.publishAndRestore()
+		eventually(t, "the post kept", func() bool {
+			queue := s.Waiting()
+			if len(queue) == 0 {
+				t.Fatal("it was published again")
+			}
+			return queue[0].Kept == client.Copied
+		})
+	})
+
+	t.Run("a restored reader keeps or recognises its post", func(t *testing.T) {
 		s := join(t, client.Config{}, n.Invite(20))
-		s.run(client.Config{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }})
-		id := must.Get(s.Post("in the backup"))
-		s.stop()
-		backup := must.Get(s.Memory.ReadFile(folder.OutboxFile))
-		s.run(client.Config{})
-		eventually(t, "the post published", func() bool { return len(s.Waiting()) == 0 })
-		s.stop()
-		first := s.published[id]
-		s.Memory.WriteFile(folder.OutboxFile, backup)
-		s.run(client.Config{})
+		id, first := s.publishAndRestore()
 		// A reader that is sent that round recognises its post there, perhaps before three servers have answered.
 		eventually(t, "the post kept or recognised", func() bool {
 			queue := s.Waiting()

@@ -51,12 +51,29 @@ func TestTheFirstAuditedRoundsAdmissionsAreRemembered(t *testing.T) {
 	w.submit(Holdings{2, members(1, 2, 7)}, five...)
 	w.submit(Close{2}, five...)
 	w.submit(audited, 1, 2)
-	w.wantLast(1, receipt.Admission{})
+	if last := w.client(1).last; last != (receipt.Admission{}) {
+		t.Errorf("%+v is remembered before audits count", last)
+	}
 	w.Apply(w.clock, slices.Concat(from(Holdings{3, members(2, 3, 8)}, five...), from(audited, 3, 4, 5)))
 	w.reload()
 	w.wantLast(1, members(1, 1, 7)[0].In(2))
 	w.wantLast(2, members(2, 2, 8)[0].In(3))
 	w.wantLast(3, members(3, 3, 8)[0].In(3))
+}
+
+// Or a folder that is restored in that time would publish its post a second time.
+func TestAnAdmissionIsNamedBeforeTheFirstAudit(t *testing.T) {
+	w := withShortAbsence(t, 3)
+	w.submit(Holdings{3, members(2, 2, 8)}, five...)
+	w.submit(Holdings{2, members(1, 2, 7)}, five...)
+	w.submit(Close{2}, five...)
+	before := w.Snapshot()
+	w.wantLast(1, members(1, 1, 7)[0].In(2))
+	w.wantLast(2, members(2, 2, 8)[0].In(3))
+	w.wantLast(3, receipt.Admission{})
+	if !slices.Equal(w.Snapshot(), before) {
+		t.Error("asking has changed the ledger")
+	}
 }
 
 // The last program skipped statements of kinds that it did not know, but a lying proposer could put

@@ -149,6 +149,9 @@ type State struct {
 	// not asked them about copies since.
 	Inherited bool
 
+	// BegunAnew means that the outbox replaces one that was lost, and has had no header yet.
+	BegunAnew bool
+
 	holders [federation.Size]holder // whose the Moves are; zeros in a file from before they were noted
 }
 
@@ -199,6 +202,9 @@ func (id *Identity) SealState(s *State) []byte {
 	if s.Inherited {
 		plain[0] |= 2
 	}
+	if s.BegunAnew {
+		plain[0] |= 4
+	}
 	for i, m := range s.Moves {
 		slot := plain[movesOffset+i*moveSize:][:moveSize]
 		binary.BigEndian.PutUint64(slot, m.Version)
@@ -227,6 +233,7 @@ func (id *Identity) OpenState(file []byte) (*State, error) {
 	}
 	s := &State{Confirmed: plain[0]&1 != 0, Number: binary.BigEndian.Uint32(plain[1:]), Outbox: *box}
 	s.Inherited = plain[0]&2 != 0 || len(plain) == holdersOffset
+	s.BegunAnew = plain[0]&4 != 0
 	for i := range s.Moves {
 		slot := plain[movesOffset+i*moveSize:][:moveSize]
 		address, url := slot[9:][:slot[8]], slot[urlOffset+1:][:slot[urlOffset]]

@@ -30,6 +30,7 @@ type copyFinder struct {
 	inherited bool            // as in Config, until a copy is found
 	emptyAt   time.Time       // when a lost outbox was begun anew, or zero
 	earlier   perServer[bool] // the report's admission is from before emptyAt
+	notBefore time.Time       // no header is made before then
 }
 
 // onStatus believes in a copy once three servers report it. Even a stalled server counts,
@@ -60,6 +61,10 @@ func (c *copyFinder) onBuild(round uint64, id receipt.SubmissionID) {
 	}
 }
 
+// hasWaited reports whether it is late enough for a header. An outbox that an earlier run began anew may be a
+// copy, whose original still runs. That one disregards rounds that close within three periods of its start.
+func (c *copyFinder) hasWaited() bool { return c.clock.due(c.notBefore) }
+
 // reportsCopy reports whether a server names a copy, or cannot rule one out. It cannot if it knows of no
 // admission, and has published a round in which a copy of an inherited outbox could have been unremembered.
 func (c *copyFinder) reportsCopy(p *peer) bool {
@@ -81,7 +86,15 @@ func (c *copyFinder) namesCopy(p *peer) bool {
 // A round in which a lost outbox took part gets no second header.
 func (c *copyFinder) clears(p *peer, round uint64) bool {
 	report := *c.reports.of(p)
-	return report != nil && !report.Stalled && report.Next >= round-1 && report.Last.Round < round && !c.reportsCopy(p)
+	return report != nil && !report.Stalled && report.Next >= round-1 && report.Last.Round < round &&
+		!c.reportsCopy(p) && !c.mayHaveForgotten(report, round)
+}
+
+// mayHaveForgotten reports whether a copy of an inherited outbox could be in this round or an earlier one, unknown
+// to a server. It cannot if the outbox has missed no round, and the server was upgraded before this one's cut-off.
+func (c *copyFinder) mayHaveForgotten(report *wire.Status, round uint64) bool {
+	isInTime := time.UnixMilli(int64(report.Now)).Before(c.cutOff(c.schedule.round(round).terms))
+	return c.inherited && report.Last.Round == 0 && (round > c.queue.Unsent() || !isInTime)
 }
 
 func (c *copyFinder) countClearing(round uint64) int {

@@ -32,7 +32,6 @@ func (st *statusSender) send(s *session) error {
 	status := &wire.Status{Next: st.archive.NextRound(), Stalled: st.notifier.Stalled(), Now: uint64(st.now().UnixMilli())}
 	st.replica.View(func(l *ledger.Ledger) {
 		status.Client, status.Standing = l.Lookup(s.key)
-		status.Last = l.LastAdmission(s.key)
 		if status.Standing == federation.Expired {
 			status.Ticket = l.Ticket()
 		}
@@ -47,6 +46,7 @@ func (st *statusSender) send(s *session) error {
 		last.Client == status.Client && last.Ticket == status.Ticket {
 		return nil
 	}
+	st.replica.View(func(l *ledger.Ledger) { status.Last = l.LastAdmission(s.key) }) // only now, since it may be slow
 	lostStanding := s.slot != nil && (status.Standing != federation.Enrolled || status.Client != last.Client)
 	if status.Standing == federation.Enrolled && s.slot == nil {
 		s.slot = st.slots.acquire(status.Client, s.disconnect)
