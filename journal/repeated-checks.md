@@ -16,7 +16,7 @@ Those who ran it wrote none of the fixes. The machine had other work, with a loa
 | 39fd6f0, with the fixes of thin rounds, and the same seed | 12, and 5 with new kinds of fault | 4, 30, 35, 55, part of 58, aborts at a period of 5 s (106), and what is left of thin rounds (129). Bug 41 and the aborts with no client (28) were gone |
 
 At 39fd6f0 the check also saw an extra file in one client's folder, which by reading was a write in progress. One more run was cut off before it had collected its results.
-The fixes after 39fd6f0 have not been through the whole check. They include bugs 81 to 89, 102, 105 and 127, and the second part of 58, whose own case passed.
+The fixes after 39fd6f0 have not been through the whole check. They include bugs 81 to 89, 100, 102, 105, 119 to 121 and 127, and the second part of 58, whose own case passed.
 
 ## What was changed in the check
 
