@@ -19,7 +19,7 @@ Nor would it help when five clocks share one wrong source.
 
 ## Cost
 
-- A new statement, and a new part in a snapshot. A ledger whose time was never in doubt keeps its bytes. A program without this change refuses such a snapshot, but would skip the statement. So the protocol is now `lanternwall/3`.
+- A new statement, and a new part in a snapshot. A ledger whose time was never in doubt keeps its bytes. A program without this change refuses such a snapshot, but would skip the statement. So the protocol became `lanternwall/3`.
 - Up to two rounds are aborted, and their posts are sent again.
 - A record is never dated before its deadline. So the aborted rounds can have dates in the future, and the dates then go back.
 - A jump of under 30 s is waited out.

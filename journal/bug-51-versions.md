@@ -13,7 +13,7 @@ Nothing had changed the name yet, and every failed handshake was reported as "ca
 
 ## Fix
 
-Every link's protocol became `lanternwall/2`, and after later fixes `lanternwall/3`: clients, peers, the log and the ceremony. `lanternwall version` shows it. Signed domains, federation IDs and files do not depend on it.
+Every link's protocol became `lanternwall/2`, and after later fixes `lanternwall/3` and `lanternwall/4`: clients, peers, the log and the ceremony. `lanternwall version` shows it. Signed domains, federation IDs and files do not depend on it.
 
 Both sides also offer the old name, last. If that is all they share, they finish the handshake and hang up. So the dialler has proof of who runs another version. A TLS alert could be forged by anyone on the path.
 Later versions can do the same.
