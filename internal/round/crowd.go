@@ -13,37 +13,45 @@ import (
 // See "A fallen crowd" in docs/protocol.md.
 
 const (
-	// crowdMemory is how many earlier rounds the rule reads.
+	// crowdMemory is how many counted rounds the usual crowd is taken from.
 	crowdMemory = 20
-	// usualRounds is of how many opened rounds the usual crowd is the smallest. Members who come
-	// for less time than that do not raise it.
+	// usualRounds is how many of those must have reached the usual crowd. Members who come for fewer
+	// rounds do not raise it, and whoever would lower it must thin nearly all of them.
 	usualRounds = 5
+	// longestGap is how many rounds back the rule looks for counted ones. It is a week at the usual period.
+	longestGap = 20_000
 	// leastFall is how many clients may be missing in any case, since a small crowd varies by more
 	// than a quarter.
 	leastFall = 20
-	// maxFallen is how many rounds within crowdMemory the rule may abort. So a crowd that has really
+	// maxFallen is how many rounds the rule may abort among any crowdMemory+1. So a crowd that has really
 	// shrunk gets rounds again, and members who come and go cannot keep the bulletin down.
 	maxFallen = 3
 )
+
+// counted reports whether a round had a crowd that was large enough to be opened.
+func counted(r record.Summary, minCrowd int) bool {
+	return r.Participants >= minCrowd && r.Outcome != record.TooFew
+}
 
 // leastCrowd returns the fewest clients for which the rule lets a round be opened, given the rounds
 // before it, oldest first.
 func leastCrowd(before []record.Summary, minCrowd int) int {
 	var crowds []int
-	fallen := 0
-	for _, r := range before {
-		switch {
-		case r.Participants < minCrowd: // it ended before they were counted, or another rule ended it
-		case r.Outcome == record.TooFew:
-			fallen++
-		default:
-			crowds = append(crowds, r.Participants)
+	fallen, convictedSince := 0, 0
+	for i, r := range slices.Backward(before) {
+		if counted(r, minCrowd) && len(crowds) < crowdMemory {
+			crowds = append(crowds, r.Participants-convictedSince)
 		}
+		if r.Participants >= minCrowd && r.Outcome == record.TooFew && len(before)-i <= crowdMemory {
+			fallen++
+		}
+		convictedSince += r.Convicted
 	}
 	if len(crowds) == 0 || fallen >= maxFallen {
 		return 0
 	}
-	usual := slices.Min(crowds[max(len(crowds)-usualRounds, 0):])
+	slices.Sort(crowds)
+	usual := crowds[max(len(crowds)-usualRounds, 0)]
 	return usual - max(usual/4, leastFall)
 }
 
@@ -66,17 +74,21 @@ func (r *Round) crowdHasFallen(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	var before []record.Summary
-	for n := r.Number - min(r.Number, crowdMemory); n < r.Number; n++ {
-		if n == r.Number-1 && crowd >= leastCrowd(before, minCrowd) {
-			return false, nil
-		}
-		summary, err := r.awaitSummary(ctx, n)
+	for back, found := uint64(2), 0; back <= min(r.Number, longestGap) && found < crowdMemory; back++ {
+		summary, err := r.awaitSummary(ctx, r.Number-back)
 		if err != nil {
 			return false, err
 		}
-		before = append(before, summary)
+		if before = append(before, summary); counted(summary, minCrowd) {
+			found++
+		}
 	}
-	return crowd < leastCrowd(before, minCrowd), nil
+	slices.Reverse(before)
+	if crowd >= leastCrowd(before, minCrowd) {
+		return false, nil
+	}
+	previous, err := r.awaitSummary(ctx, r.Number-1)
+	return crowd < leastCrowd(append(before, previous), minCrowd), err
 }
 
 // awaitSummary returns the outcome and the crowd of a round, from the ledger or else the archive.
@@ -86,7 +98,8 @@ func (h *Host) awaitSummary(ctx context.Context, n uint64) (summary record.Summa
 	err = h.Until(ctx, &h.hostChanged, func() bool {
 		for _, view := range h.ledgerRounds() {
 			if view.Number == n && view.Verdict != nil {
-				summary = record.Summary{Outcome: view.Verdict.Outcome, Participants: view.Verdict.Participants}
+				v := view.Verdict
+				summary = record.Summary{Outcome: v.Outcome, Participants: v.Participants, Convicted: len(v.Convicted)}
 				return true
 			}
 		}

@@ -119,6 +119,5 @@ func TestARoundThatServersHaveThinnedIsNotCalledTooFew(t *testing.T) {
 
 func TestTheUsualCrowdOutlastsTwentyStalledRounds(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "thin-after-stalls")
 	thinRound(t, 20, 24, record.Stalled, record.TooFew)
 }

@@ -18,24 +18,28 @@ import (
 
 // crowdHasFallen is the checker's own reading of "A fallen crowd" in docs/protocol.md.
 func (w *testCluster) crowdHasFallen(round uint64, crowd int) bool {
-	var crowds []int // newest first
-	aborts := 0
-	for n := int(round) - 1; n >= max(int(round)-20, 2); n-- {
+	var crowds []int
+	aborts, convicted := 0, 0
+	for n := int(round) - 1; n >= 2; n-- {
 		v := w.round(uint64(n)).verdict
 		if decided := w.rounds[n].Verdict; decided != nil {
 			v = *decided
 		}
-		if counted := v.Participants >= max(w.fed.MinCrowd, 1); counted && v.Outcome == record.TooFew {
+		switch {
+		case v.Participants < max(w.fed.MinCrowd, 1):
+		case v.Outcome != record.TooFew:
+			crowds = append(crowds, v.Participants-convicted)
+		case n >= int(round)-20:
 			aborts++
-		} else if counted && len(crowds) < 5 {
-			crowds = append(crowds, v.Participants)
 		}
+		convicted += len(v.Convicted)
 	}
 	if len(crowds) == 0 || aborts >= 3 || crowd < w.fed.MinCrowd {
 		return false
 	}
-	missing := slices.Min(crowds) - crowd
-	return missing > 20 && 4*missing > slices.Min(crowds)
+	crowds = slices.Sorted(slices.Values(crowds[:min(len(crowds), 20)]))
+	usual := crowds[max(len(crowds)-5, 0)]
+	return usual-crowd > 20 && 4*(usual-crowd) > usual
 }
 
 // playQuiet runs a script on a quiet cluster, from the start of the time of round 4.
