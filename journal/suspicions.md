@@ -37,7 +37,7 @@ The review of b1f8cdc suspected these by reading, and had no test for them.
 - A damaged round with a withheld post stops a mirror, or a change of era. [Bug 44](bug-44-damaged-file.md) covered it, in `Archive.Withhold`, which both use.
 - A passing read error of the era's file erases the folder. [Bug 8](bug-08-era-file.md) covered it: the log says which era it is of.
 - EIO does not set `Damaged`, and a mirror logs no damage. Bug 44 covered both, in `asDamage` and `withhold.Watch`.
-- A lost index takes `apart/` with it. Still true, and no bug: the archive is then fetched again, as after a lost disk. Only a text that all six others lack is lost.
+- A lost index takes `apart/` with it. It was true, and is [bug 155](bug-155-forgotten-rounds.md).
 - A server says `serving` while it lacks texts. True, and meant: otherwise a liar could keep it out of that state. Since [bug 76](bug-76-last-copy.md), `status` says which peer not to rebuild.
 - A server says `serving` one round behind. True while it runs, when that round is on its way. After a start or a stall it needs every final round: see [bug 49](bug-49-serving-after-partition.md).
 - `roundCache` keeps a read error. That is [bug 68](bug-68-kept-failure.md).

@@ -44,6 +44,7 @@ const maxUnreadable = 256
 type file interface {
 	io.ReaderAt
 	io.WriterAt
+	io.Seeker
 	io.Closer
 	Sync() error
 	Truncate(size int64) error
@@ -55,6 +56,8 @@ type Archive struct {
 	directory     *federation.Directory
 	rounds, index file
 	dropped       uint64   // how many corrupt rounds Open forgot
+	reindexed     uint64   // how many rounds Open found beyond the index's end
+	unreadTo      uint64   // the forgotten rounds before this one may become readable again
 	standIns      sync.Map // an *indexEntry for each mended round whose own is damaged
 
 	appendMu  sync.Mutex // held across Append's writes, so that readers need not wait for the disk
@@ -75,7 +78,7 @@ type Archive struct {
 }
 
 // Open opens or creates the archive in dir. Rounds at the end that are torn or
-// corrupt are forgotten, to be fetched again.
+// corrupt are forgotten, to be fetched again. Sound ones that the index has lost are kept.
 func Open(dir string, fed *federation.Federation) (*Archive, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
@@ -90,19 +93,41 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 		return nil, err
 	}
 	a := &Archive{dir: dir, directory: federation.NewDirectory(fed), rounds: rounds, index: index, damaged: map[uint64]bool{}}
-	size, err := index.Seek(0, io.SeekEnd)
-	if err == nil {
-		err = a.recover(uint64(size / indexEntrySize))
-	}
-	if err == nil {
-		// What a killed process wrote may still be only in the page cache.
-		err = errors.Join(a.findGaps(), rounds.Sync(), index.Sync(), durable.SyncDir(dir))
-	}
-	if err != nil {
+	if err := a.load(); err != nil {
 		a.Close()
 		return nil, fmt.Errorf("the archive in %s cannot be used: %w", dir, err)
 	}
 	return a, nil
+}
+
+// load finds the archive's end and its gaps.
+func (a *Archive) load() error {
+	size, err := a.index.Seek(0, io.SeekEnd)
+	if err == nil {
+		err = a.recover(uint64(size / indexEntrySize))
+	}
+	if err == nil && a.unreadTo > 0 { // nothing is written over those rounds
+		size, err = a.rounds.Seek(0, io.SeekEnd)
+		a.roundsEnd = max(size, a.claimedEnd())
+	} else if err == nil {
+		err = a.reindex()
+	}
+	if err != nil {
+		return err
+	}
+	// What a killed process wrote may still be only in the page cache.
+	return errors.Join(a.findGaps(), a.rounds.Sync(), a.index.Sync(), durable.SyncDir(a.dir))
+}
+
+// claimedEnd returns where the last forgotten round that has a sound index entry ends. That is beyond
+// the end of "rounds" if the file was cut short.
+func (a *Archive) claimedEnd() (end int64) {
+	for n := a.next; n < a.unreadTo; n++ {
+		if e, err := a.readIndex(n); err == nil {
+			end = e.end()
+		}
+	}
+	return end
 }
 
 // recover finds the newest intact round among the first n index entries.
@@ -121,7 +146,9 @@ func (a *Archive) recover(n uint64) error {
 			b, err = a.read(n - 1)
 		}
 		if errors.Is(err, errCorrupt) && (a.dropped < maxUnreadable || !durable.Lost(err)) {
-			a.dropped++
+			if a.dropped++; durable.Lost(err) {
+				a.unreadTo = max(a.unreadTo, n)
+			}
 			continue
 		} else if err != nil {
 			return err
@@ -148,7 +175,11 @@ func (a *Archive) Close() error { return errors.Join(a.rounds.Close(), a.index.C
 
 // Dropped returns how many rounds Open forgot because they were corrupt, and not merely
 // torn by a crash.
-func (a *Archive) Dropped() uint64 { return a.dropped }
+func (a *Archive) Dropped() uint64 { return a.dropped - min(a.dropped, a.reindexed) }
+
+// Reindexed reports whether Open wrote again a part of the index that was corrupt or lost, and not
+// merely torn by a crash.
+func (a *Archive) Reindexed() bool { return a.reindexed > 1 }
 
 // NextRound returns the number of the first round that the archive lacks.
 func (a *Archive) NextRound() uint64 {
@@ -209,6 +240,25 @@ func (a *Archive) Append(r *record.Round) error {
 	case r.Number > 0 && !r.Follows(a.Federation(), a.newest):
 		return fmt.Errorf("round %d is co-signed, yet does not extend the archive: the log has forked", r.Number)
 	}
+	if r.Number < a.unreadTo {
+		err = a.writeBeside(r, b)
+	} else {
+		err = a.write(r, b)
+	}
+	if err != nil {
+		return err
+	}
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.next, a.newest, a.recent[r.Number%cachedRounds] = r.Number+1, r, b
+	a.recordGaps(r)
+	a.appended.Broadcast()
+	return nil
+}
+
+// write stores the next round, whose encoding is b, and then its index entry.
+func (a *Archive) write(r *record.Round, b []byte) (err error) {
 	// Writing at known offsets replaces whatever a failed attempt left behind.
 	var framed []byte
 	if r.Complete() {
@@ -225,13 +275,16 @@ func (a *Archive) Append(r *record.Round) error {
 		return err
 	}
 	a.roundsEnd += int64(len(framed))
-
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.next, a.newest, a.recent[r.Number%cachedRounds] = r.Number+1, r, b
-	a.recordGaps(r)
-	a.appended.Broadcast()
 	return nil
+}
+
+// writeBeside stores a round that Open could not read. Its index entry and its original copy stay,
+// since they may come back with texts that r lacks.
+func (a *Archive) writeBeside(r *record.Round, b []byte) error {
+	if err := a.writeSeparate(r.Number, b); err != nil {
+		return err
+	}
+	return a.eraseIfWithheld(r)
 }
 
 // toKeep returns a copy of r without the texts that are withheld here, and its encoding. The copy

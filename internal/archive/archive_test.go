@@ -165,7 +165,7 @@ func TestFailedWritesAndPowerLoss(t *testing.T) {
 	}
 }
 
-// Files cut short, as by a copy taken while the server ran, lose only their end.
+// Files cut short, as by a copy taken while the server ran, lose only their end. An index loses nothing.
 func TestFilesCutShort(t *testing.T) {
 	log := logOf(5)
 	for _, name := range []string{"rounds", "index"} {
@@ -175,7 +175,7 @@ func TestFilesCutShort(t *testing.T) {
 			info, _ := os.Stat(filepath.Join(dir, name))
 			os.Truncate(filepath.Join(dir, name), info.Size()*tenths/10)
 			a := open(t, dir)
-			if a.NextRound() != uint64(tenths/2) {
+			if a.NextRound() != map[string]uint64{"rounds": uint64(tenths / 2), "index": 5}[name] {
 				t.Errorf("%d tenths of %s hold %d rounds", tenths, name, a.NextRound())
 			}
 			fill(t, a, log.Rounds)
@@ -250,20 +250,21 @@ func TestOpenTellsDamageFromATornAppend(t *testing.T) {
 		name, file    string
 		change        func([]byte) []byte
 		next, dropped uint64
+		reindexed     bool
 	}{
-		{"a torn round", "rounds", func(b []byte) []byte { return append(b, b[:100]...) }, 3, 0},
-		{"a torn locator", "index", func(b []byte) []byte { return b[:len(b)-1] }, 2, 0},
-		{"a locator of zeros", "index", func(b []byte) []byte { return append(b, make([]byte, indexEntrySize)...) }, 3, 0},
-		{"a corrupt round", "rounds", flip(1), 2, 1},
-		{"no rounds", "rounds", func([]byte) []byte { return nil }, 0, 3},
-		{"two corrupt locators", "index", func(b []byte) []byte { return flip(1)(flip(1 + int(indexEntrySize))(b)) }, 1, 1},
+		{"a torn round", "rounds", func(b []byte) []byte { return append(b, b[:100]...) }, 3, 0, false},
+		{"a torn locator", "index", func(b []byte) []byte { return b[:len(b)-1] }, 3, 0, false},
+		{"a locator of zeros", "index", func(b []byte) []byte { return append(b, make([]byte, indexEntrySize)...) }, 3, 0, false},
+		{"a corrupt round", "rounds", flip(1), 2, 1, false},
+		{"no rounds", "rounds", func([]byte) []byte { return nil }, 0, 3, false},
+		{"two corrupt locators", "index", func(b []byte) []byte { return flip(1)(flip(1 + int(indexEntrySize))(b)) }, 3, 0, true},
 	} {
 		dir := t.TempDir()
 		fill(t, open(t, dir), log.Rounds)
 		b, _ := os.ReadFile(filepath.Join(dir, test.file))
 		os.WriteFile(filepath.Join(dir, test.file), test.change(b), 0o600)
 		a := open(t, dir)
-		if a.NextRound() != test.next || a.Dropped() != test.dropped {
+		if a.NextRound() != test.next || a.Dropped() != test.dropped || a.Reindexed() != test.reindexed {
 			t.Errorf("%s: %d rounds are left, and %d count as damaged", test.name, a.NextRound(), a.Dropped())
 		}
 		fill(t, a, log.Rounds)

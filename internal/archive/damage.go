@@ -98,10 +98,7 @@ func (a *Archive) mend(other *record.Round, unreadable bool) error {
 	}
 	a.noteRead(n, nil)
 	a.replaced(r, b)
-	if r.Complete() { // what is left of the original may be all that there is of its damaged neighbours
-		return nil
-	}
-	return a.eraseOriginal(n)
+	return a.eraseIfWithheld(r)
 }
 
 // eraseDamaged overwrites what is left of a damaged round.
@@ -119,7 +116,7 @@ func (a *Archive) extent(n uint64) (from, to int64, err error) {
 	unreadable := 0
 	// nearest returns the first sound entry from n on, by steps of 1 or -1. It is nil at either end.
 	nearest := func(step int64) (*indexEntry, bool, error) {
-		for i := int64(n); 0 <= i && uint64(i) < a.next; i += step {
+		for i := int64(n); 0 <= i && uint64(i) < max(a.next, a.unreadTo); i += step {
 			e, err := a.readIndex(uint64(i))
 			if durable.Lost(err) {
 				unreadable++

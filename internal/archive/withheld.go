@@ -182,6 +182,9 @@ func (a *Archive) rewrite(n uint64, offered []record.Post) error {
 		return err
 	}
 	r.Fill(a.Federation(), offered)
+	if gapsIn(r).needsFetch {
+		r.Fill(a.Federation(), a.originalPosts(n))
+	}
 	r, b, err := a.toKeep(r)
 	if err != nil {
 		return err
@@ -199,7 +202,26 @@ func (a *Archive) rewrite(n uint64, offered []record.Post) error {
 		return err
 	}
 	a.replaced(r, b)
-	return a.eraseOriginal(n)
+	return a.eraseIfWithheld(r)
+}
+
+// originalPosts returns the posts in round n's original copy, if that can still be read.
+func (a *Archive) originalPosts(n uint64) []record.Post {
+	b, _ := a.readOriginal(n) // the checksum tells
+	b, _ = spool.Salt(n).Cut(b)
+	if r, err := record.ParseRound(b); err == nil {
+		return r.Posts
+	}
+	return nil
+}
+
+// eraseIfWithheld overwrites the original copy of a round that has a separate file, if this operator
+// withholds one of its posts. Any other may be all that there is of a text, or of damaged neighbours.
+func (a *Archive) eraseIfWithheld(r *record.Round) error {
+	if gaps := gapsIn(r); gaps.total == gaps.unlisted {
+		return nil
+	}
+	return a.eraseOriginal(r.Number)
 }
 
 // replaced brings memory up to date with a round whose separate file now holds b.
@@ -278,9 +300,9 @@ func (a *Archive) findGaps() error {
 	}
 	for _, file := range files {
 		path := filepath.Join(a.dir, separateDir, file.Name())
-		if n, parseErr := strconv.ParseUint(file.Name(), 10, 64); parseErr != nil || n >= a.next {
+		if n, parseErr := strconv.ParseUint(file.Name(), 10, 64); parseErr != nil || n >= max(a.next, a.unreadTo) {
 			err = errors.Join(err, shred(path))
-		} else if r, readErr := a.readRound(n); readErr == nil { // otherwise it is wanted
+		} else if r, readErr := a.readRound(n); readErr == nil && n < a.next { // otherwise it is wanted
 			a.recordGaps(r)
 		}
 	}

@@ -173,6 +173,7 @@ func TestForgottenRoundsLeaveNoFileApart(t *testing.T) {
 	fill(t, a, log.Rounds)
 	check(t, a.Withhold(Withheld{{1, 2}: "why"}))
 	os.Truncate(filepath.Join(dir, "index"), indexEntrySize)
+	flipAt(filepath.Join(dir, "rounds"), 20) // without round 0, round 1 cannot be kept
 	if err := a.eraseOriginal(1); err == nil {
 		t.Error("it overwrote a place that it could not find")
 	}

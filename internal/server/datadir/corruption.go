@@ -35,6 +35,9 @@ func (d *Dir) CheckArchive(a *archive.Archive) {
 	if a.Dropped() > 0 {
 		d.warn(ArchiveDir, fmt.Sprintf("the rounds from %d on are corrupt or cut short", a.NextRound()), refetchRounds)
 	}
+	if a.Reindexed() {
+		d.warn(ArchiveDir, "the index is corrupt or cut short", rewriteFile)
+	}
 	if a.NextRound() > 0 && homedir.Missing(d.Path(LogDir)) {
 		d.WarnCorruptLog("the folder is missing")
 	}

@@ -1,0 +1,59 @@
+package archive
+
+import (
+	"bytes"
+	"io"
+	"os"
+
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/spool"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// reindex takes back the sound rounds that follow the index's end. They would be overwritten
+// otherwise, and they may hold the last copy of a text.
+func (a *Archive) reindex() error {
+	if err := a.rounds.Sync(); err != nil { // an entry must not reach the disk before its round
+		return err
+	}
+	for {
+		b, offset, end := a.unindexedOriginal()
+		if separate, err := os.ReadFile(separatePath(a.dir, a.next)); err == nil {
+			b, _ = spool.Salt(a.next).Cut(separate)
+		}
+		r, err := record.ParseRound(b)
+		if err == nil {
+			_, err = r.VerifyForLog(a.Federation())
+		}
+		if err != nil || r.Number != a.next || r.Number > 0 && !r.Follows(a.Federation(), a.newest) {
+			return nil
+		}
+		entry := a.indexEntryFor(r, offset, int(end-offset))
+		if _, err := a.index.WriteAt(entry.bytes(), int64(r.Number)*indexEntrySize); err != nil {
+			return err
+		}
+		a.next, a.newest, a.roundsEnd = a.next+1, r, end
+		a.reindexed++
+	}
+}
+
+// unindexedOriginal returns the next round's original copy and its place, if that follows the
+// newest round's. Between them may be zeros, where rounds have been erased.
+func (a *Archive) unindexedOriginal() (b []byte, offset, end int64) {
+	at, block := a.roundsEnd, make([]byte, durable.BlockSize)
+	for {
+		read, err := a.rounds.ReadAt(block, at)
+		zeros := read - len(bytes.TrimLeft(block[:read], "\x00"))
+		if at += int64(zeros); zeros < read || err != nil {
+			break
+		}
+	}
+	// A record begins with its length, of which up to three bytes are zero.
+	for offset := max(at-3, a.roundsEnd); offset <= at; offset++ {
+		if encoded, intact := spool.Salt(a.next).Section(a.rounds, offset); intact {
+			b, _ = io.ReadAll(encoded) // a part of a round does not parse
+			return b, offset, offset + spool.HeaderSize + encoded.Size()
+		}
+	}
+	return nil, a.roundsEnd, a.roundsEnd
+}

@@ -1,0 +1,111 @@
+package archive
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+func TestALostIndexCostsNoText(t *testing.T) {
+	dir, log, list := t.TempDir(), postsLog(7), Withheld{{1, 2}: "why", {2, 2}: "why", {6, 2}: "why"}
+	a := open(t, dir)
+	fill(t, a, log.Rounds[:4])
+	check(t, a.Append(log.Without(log.Rounds[4], "", 1))) // it has no original copy
+	check(t, a.Append(log.Rounds[5]))
+	check(t, a.Append(log.Rounds[6]))
+	check(t, a.Withhold(list))
+	check(t, os.Remove(filepath.Join(dir, "index")))
+
+	if a = open(t, dir); !a.Reindexed() || a.NextRound() != 7 {
+		t.Fatalf("%d rounds are left of 7", a.NextRound())
+	}
+	list[Place{3, 2}] = "why"
+	check(t, a.Withhold(list))
+	check(t, a.Append(log.Publish("later")))
+	a = open(t, dir)
+	for n, r := range log.Rounds {
+		if n == 4 {
+			r = log.Without(r, "", 1)
+		} else if list[Place{r.Number, 2}] != "" {
+			r = log.Without(r, "why", 2)
+		}
+		wantRound(t, a, r)
+	}
+	if onDisk(dir, "unlawful 3") || a.Reindexed() {
+		t.Error("a withheld text is left, or the index was written twice")
+	}
+}
+
+func TestReindexingTakesOnlyTheArchivesOwnRounds(t *testing.T) {
+	log, fork := postsLog(3), logOf(3)
+	for name, r := range map[string]*record.Round{"a fork": fork.Rounds[2], "four signers": log.Sign(log.Rounds[2].Record, 1, 2, 3, 4)} {
+		dir := t.TempDir()
+		a := open(t, dir)
+		fill(t, a, log.Rounds[:2])
+		check(t, a.writeSeparate(2, r.Bytes()))
+		if open(t, dir).NextRound() != 2 {
+			t.Errorf("it took %s", name)
+		}
+	}
+}
+
+// The disk fails to read the newest rounds at a start. The peers' copies lack a text. Then the disk recovers.
+func TestAReadErrorAtTheStartCostsNoText(t *testing.T) {
+	for _, name := range []string{"index", "rounds"} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, restart), func(t *testing.T) {
+				dir, log := t.TempDir(), postsLog(6)
+				fill(t, open(t, dir), log.Rounds[:5])
+				a := open(t, dir)
+				f := map[string]*file{"index": &a.index, "rounds": &a.rounds}[name]
+				sound := (*f).(*os.File)
+				from := map[string]int64{"index": 2 * indexEntrySize, "rounds": must.Get(a.readIndex(2)).Offset}[name]
+				*f = &badFile{sound, from, must.Get(sound.Stat()).Size()}
+				a.next = 0 // as in Open
+				check(t, a.load())
+				check(t, a.Append(log.Sign(log.Rounds[2].Record, 1, 2, 3, 4, 5, 6, 7))) // longer than its original
+				check(t, a.Append(log.Without(log.Rounds[3], "why", 2)))
+				check(t, a.Append(log.Without(log.Rounds[4], "why", 2)))
+				check(t, a.Append(log.Rounds[5]))
+				check(t, a.Withhold(nil))
+				if !slices.Equal(a.Wanted(), []uint64{3, 4}) {
+					t.Errorf("it wants %v", a.Wanted())
+				}
+
+				if *f = sound; restart {
+					a = open(t, dir)
+				} else {
+					check(t, a.Fill(log.Without(log.Rounds[3], "why", 2)))
+					wantRound(t, a, log.Rounds[3])
+				}
+				check(t, a.Withhold(Withheld{{2, 2}: "why"}))
+				for _, r := range log.Rounds[3:] {
+					wantRound(t, a, r)
+				}
+				if onDisk(dir, "unlawful 2") {
+					t.Error("a withheld text is left")
+				}
+			})
+		}
+	}
+}
+
+func TestAnUnreadRoundKeepsItsPlaceInAFileThatWasCutShort(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(4)
+	fill(t, open(t, dir), log.Rounds[:3])
+	a := open(t, dir)
+	check(t, a.rounds.Truncate(must.Get(a.readIndex(1)).Offset))
+	sound := a.index.(*os.File)
+	a.index = &badFile{sound, 2 * indexEntrySize, 3 * indexEntrySize}
+	a.next = 0 // as in Open
+	check(t, a.load())
+	a.index = sound
+	fill(t, a, log.Rounds)
+	check(t, a.Withhold(Withheld{{1, 2}: "why"}))
+	wantRound(t, open(t, dir), log.Rounds[3])
+}
