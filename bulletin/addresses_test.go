@@ -72,7 +72,7 @@ func TestAReaderFollowsServersThatMoveOneAfterAnother(t *testing.T) {
 				case r.URL.Path == "/federation.toml":
 					return respond(http.StatusOK, bytes.NewReader(files[moved].Marshal()))
 				case moved < federation.Size:
-					return respond(http.StatusNotFound, strings.NewReader(""))
+					return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody, Header: http.Header{"Lanternwall-Age": {"0"}}}, nil
 				default:
 					return honest(w, r)
 				}

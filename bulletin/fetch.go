@@ -136,9 +136,9 @@ func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, 
 	io.CopyN(io.Discard, response.Body, maxHeaders) // so that the connection can be used again
 	switch response.StatusCode {
 	case http.StatusNotFound:
-		// One named source is believed, so its 404 must be a bulletin's, and not that of a wrong address.
+		// The 404 must be a bulletin's. A wrong address can give one, and a proxy can for all seven servers.
 		seconds, err := strconv.ParseUint(response.Header.Get("Lanternwall-Age"), 10, 16)
-		if err != nil && r.maxFaulty == 0 {
+		if err != nil {
 			return nil, 0, errors.New("answered with HTTP status 404: no bulletin is at that address")
 		}
 		return nil, 0, &NotPublishedError{time.Duration(seconds) * time.Second}

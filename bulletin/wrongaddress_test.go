@@ -18,3 +18,15 @@ func TestAWrongAddressIsNotAnEmptyBulletin(t *testing.T) {
 		t.Errorf("the newest round: %v", err)
 	}
 }
+
+// A reader's proxy answers for all seven servers, with a page of its own.
+func TestAProxysOwn404IsNotAnEmptyBulletin(t *testing.T) {
+	reader := bulletin.NewReader(federationtest.New(federationtest.Options{}).Federation)
+	reader.Transport = transport(func(*http.Request) (*http.Response, error) { return respond(http.StatusNotFound, http.NoBody) })
+	if _, err := reader.Latest(t.Context()); err == nil || errors.Is(err, bulletin.ErrNotPublished) {
+		t.Errorf("the newest round: %v", err)
+	}
+	if _, err := reader.Round(t.Context(), 3); err == nil || errors.Is(err, bulletin.ErrNotPublished) {
+		t.Errorf("round 3: %v", err)
+	}
+}

@@ -43,3 +43,31 @@ func TestThePageOffersCancelJustWhileItWorks(t *testing.T) {
 		t.Error("no moment fell between the cut-off and the upload")
 	}
 }
+
+// The client has no line, so it knows no cut-off, and the page offers Cancel. The line then comes back at once.
+func TestAPostThatIsCancelledOfflineStaysOut(t *testing.T) {
+	t.Parallel()
+	tookPart := 0
+	for moment := 0.25; moment < 0.8; moment += 0.05 {
+		simulate(t, period, 1, func(w *testFederation) {
+			w.run()
+			w.until(3, 1)
+			w.set(serverBehaviour{dead: true}, everyone...)
+			w.until(5, 0.1)
+			id := w.post("second thoughts")
+			w.until(7, moment)
+			if w.client.Leaving() != 0 || w.client.Cancel(id) != nil {
+				t.Fatal("Cancel is not on offer")
+			}
+			w.set(serverBehaviour{}, everyone...)
+			w.until(10, 0)
+			w.wantPublished("second thoughts")
+			if _, _, admitted := w.traffic(7); admitted {
+				tookPart++
+			}
+		})
+	}
+	if tookPart == 0 {
+		t.Error("the client was never back in time for that round")
+	}
+}

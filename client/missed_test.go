@@ -3,6 +3,8 @@ package client_test
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternwall/lanternwall/internal/client/folder"
 )
 
 // awayAndBack stops a reader for 30 rounds of one post each. It returns how many rounds the reader then has,
@@ -42,4 +44,36 @@ func TestAReaderThatCannotCatchUpNamesTheGapAndTakesPart(t *testing.T) {
 			t.Errorf("it has %d of 36 rounds, and misses %d; back in the rounds: %v", has, missed, admitted)
 		}
 	})
+}
+
+// The disk has room for the outbox, but not for a page of posts. The reader then restarts.
+func TestRoundsThatWereNeverWrittenAreNamedOrWrittenLater(t *testing.T) {
+	t.Parallel()
+	for _, roomAgain := range []bool{false, true} {
+		reading.simulate(t, period, 1, func(w *testFederation) {
+			w.keepsRecent = true
+			w.addOtherPosts(1)
+			w.run()
+			w.until(4, 0.5)
+			w.do(func() { w.folder.only, w.folder.lose, w.folder.refuse = folder.RecentFile(0), true, true })
+			w.addOtherPosts(1000) // so that the ring moves on to other pages
+			w.until(20, 0.5)
+			if roomAgain {
+				w.do(func() { w.folder.lose, w.folder.refuse = false, false })
+			}
+			w.until(22, 0.5)
+			w.stop()
+			w.do(func() { w.folder.lose, w.folder.refuse = false, false })
+			w.run()
+			w.until(24, 0.5)
+			w.stop()
+			var has, missed uint64
+			for _, r := range w.recent.Since(2) {
+				has, missed = has+min(uint64(len(r.Texts)), 1), missed+r.Missed
+			}
+			if has+missed != 22 || roomAgain != (missed == 0) {
+				t.Errorf("with room again %v, it has %d of 22 rounds, and names %d as missed", roomAgain, has, missed)
+			}
+		})
+	}
 }

@@ -93,7 +93,7 @@ func (c *Client) PostWith(text string, g Guards) (PostID, error) {
 // The post is gone only after its [Cancelled] event, which comes with the next
 // round's write. Until that or a [Withdrawn] event, a crash could undo this call.
 //
-// A post is past calling back once the cut-off of a round that takes it has gone by.
+// A post is past calling back once the client knows that the cut-off of a round that takes it has gone by.
 // Cancel then returns [ErrTooLate], or a [Sent] event follows. The post is published
 // if that round carries it, and cancelled if not.
 func (c *Client) Cancel(id PostID) error {
@@ -102,7 +102,10 @@ func (c *Client) Cancel(id PostID) error {
 	if c.stopped {
 		return ErrStopped
 	}
-	return c.state.Outbox.Cancel(uint64(id), time.Now())
+	now := time.Now()
+	err := c.state.Outbox.Cancel(uint64(id), now)
+	c.withdraw(now) // or a cut-off that the client has yet to learn would overrule this
+	return err
 }
 
 // A Reason says why a post is kept until its owner has decided. The zero Reason means that it is not.

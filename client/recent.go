@@ -1,7 +1,7 @@
 package client
 
 import (
-	"errors"
+	"slices"
 	"sync"
 
 	"github.com/lanternwall/lanternwall/internal/client/folder"
@@ -16,9 +16,10 @@ type KeptRound = recent.Round
 // that its owner never needs to visit the bulletin. It holds what any other reader
 // would hold, and nothing says which posts were this client's.
 type Recent struct {
-	client *Client
-	mu     sync.Mutex
-	ring   recent.Ring
+	client  *Client
+	mu      sync.Mutex
+	ring    recent.Ring
+	unsaved []int // the pages that have changed since their last write, oldest change first
 }
 
 // Recent opens the posts kept in the folder. Call it once. A file that is missing
@@ -44,7 +45,7 @@ func (r *Recent) Add(round *record.Record) error {
 	return r.write(r.ring.Add(round))
 }
 
-// Skip notes the rounds that a [Verified] event says were passed over. Call it before Add.
+// Skip notes the rounds before a [Verified] event's that were passed over, or lost in a crash. Call it before Add.
 func (r *Recent) Skip(e Event) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -58,12 +59,21 @@ func (r *Recent) Fill(round *record.Record) error {
 	return r.write(r.ring.Fill(round))
 }
 
-func (r *Recent) write(pages []int) (err error) {
+// write also writes the pages that failed before. It stops at a failure, so that the folder lacks
+// only the newest rounds, and Skip can tell.
+func (r *Recent) write(pages []int) error {
 	for _, i := range pages {
-		file := r.client.id.SealRecent(r.ring.Snapshot(i))
-		err = errors.Join(err, r.client.folder.WriteFile(folder.RecentFile(i), file))
+		if !slices.Contains(r.unsaved, i) {
+			r.unsaved = append(r.unsaved, i)
+		}
 	}
-	return err
+	for ; len(r.unsaved) > 0; r.unsaved = r.unsaved[1:] {
+		file := r.client.id.SealRecent(r.ring.Snapshot(r.unsaved[0]))
+		if err := r.client.folder.WriteFile(folder.RecentFile(r.unsaved[0]), file); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Since returns the rounds that have posts, and the gaps, oldest first, starting at round from.

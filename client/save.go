@@ -93,16 +93,22 @@ func (c *Client) autosaveLoop(ctx context.Context) {
 	}
 }
 
+// withdraw makes every cancellation final, unless it came after a cut-off that the client knows.
+// It returns the IDs of those posts. The caller holds mu.
+func (c *Client) withdraw(now time.Time) [outbox.Slots]uint64 {
+	return c.state.Outbox.Withdraw(cmp.Or(c.buildCutOff, now.Add(time.Millisecond)), now)
+}
+
 // saveChanges writes what has changed since the outbox file was written. A round's
 // write does not wait for this write, and may overtake it.
 func (c *Client) saveChanges() error {
 	c.mu.Lock()
-	base, now := c.lastWrite, time.Now()
+	base := c.lastWrite
 	if base.file == nil { // that write has failed, or is under way
 		c.mu.Unlock()
 		return nil
 	}
-	withdrawn := c.state.Outbox.Withdraw(cmp.Or(c.buildCutOff, now.Add(time.Millisecond)), now)
+	withdrawn := c.withdraw(time.Now())
 	changes, queued := c.state.Outbox.Changes(base.added)
 	c.mu.Unlock()
 

@@ -3,7 +3,7 @@
 // nothing else, so it cannot know which posts were the client's own.
 //
 // The posts fill a ring of pages of one size. A round rewrites only the pages that
-// it adds to.
+// it adds to. The newest round is kept even if it has no posts, so that the ring knows how far it has got.
 package recent
 
 import (
@@ -56,6 +56,14 @@ func (p *page) add(number uint64, closed int64, text string) {
 	last.Texts, p.size = append(last.Texts, text), p.size+postHeaderSize+len(text)
 }
 
+// dropEmptyRound removes the page's last round, if that had no posts.
+func (p *page) dropEmptyRound() {
+	const empty = countMarker + "0"
+	if last := len(p.rounds) - 1; last >= 0 && slices.Equal(p.rounds[last].Texts, []string{empty}) {
+		p.rounds, p.size = p.rounds[:last], p.size-postHeaderSize-len(empty)
+	}
+}
+
 // The zero Ring is empty.
 type Ring struct {
 	pages  [Pages]page
@@ -72,11 +80,14 @@ func (g *Ring) Add(r *record.Record) (changed []int) {
 	for _, text := range texts {
 		size += postHeaderSize + len(text)
 	}
-	if len(r.Posts) == 0 || size > maxRoundSize {
+	if size > maxRoundSize {
 		return nil
 	}
-	if len(g.Since(r.Number)) > 0 {
+	if len(g.all(r.Number)) > 0 {
 		return g.Fill(r)
+	}
+	if p := &g.pages[g.serial%Pages]; len(r.Posts) == 0 {
+		p.dropEmptyRound() // this one takes its place, in the same write
 	}
 	for _, text := range texts {
 		changed = g.add(r, text, changed)
@@ -84,10 +95,10 @@ func (g *Ring) Add(r *record.Record) (changed []int) {
 	return changed
 }
 
-// Skip stores a gap, from round first until r, less what the ring has. A new reader begins at
-// round 0, and has missed nothing. Skip returns the pages that have changed.
+// Skip stores a gap, from the ring's end until r. An empty ring begins at round first. A new reader
+// begins at round 0, and has missed nothing. Skip returns the pages that have changed.
 func (g *Ring) Skip(first uint64, r *record.Record) (changed []int) {
-	for _, kept := range g.Since(first) {
+	for _, kept := range g.all(0) {
 		first = kept.Number + 1
 	}
 	if first == 0 || first >= r.Number {
@@ -131,7 +142,12 @@ func (g *Ring) add(r *record.Record, text string, changed []int) []int {
 
 // Since returns the kept rounds, oldest first, starting at round from. It leaves out a round that is not
 // whole, because its start has been overwritten or one of its pages was never written.
-func (g *Ring) Since(from uint64) (rounds []Round) {
+func (g *Ring) Since(from uint64) []Round {
+	return slices.DeleteFunc(g.all(from), func(r Round) bool { return len(r.Texts) == 0 && r.Missed == 0 })
+}
+
+// all is [Ring.Since] with the rounds that had no posts.
+func (g *Ring) all(from uint64) (rounds []Round) {
 	type attempt struct {
 		Round
 		count int

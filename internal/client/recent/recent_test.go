@@ -140,3 +140,19 @@ func TestAGapIsKeptOnceAndLeavesOutWhatTheRingHas(t *testing.T) {
 		t.Errorf("it has %v", got)
 	}
 }
+
+func TestRoundsWithoutPostsTakeNoRoomAndAreNoGap(t *testing.T) {
+	var disk [Pages][]byte
+	ring := new(Ring)
+	ring.Add(round(1, 1))
+	for n := range uint64(20_000) {
+		ring.Add(round(2+n, 0))
+	}
+	disk[0] = ring.Snapshot(0)
+	if ring = load(disk); ring.Skip(20_002, round(20_002, 0)) != nil || len(ring.Since(0)) != 1 {
+		t.Errorf("it has %v", ring.Since(0))
+	}
+	if ring.Skip(20_005, round(20_005, 0)); ring.Since(2)[0].Missed != 3 {
+		t.Errorf("after three rounds were lost it has %v", ring.Since(0))
+	}
+}

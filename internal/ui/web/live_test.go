@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
@@ -35,5 +36,31 @@ func TestAnOpenPageCallsNothingNewestWhileItsServerDoesNot(t *testing.T) {
 		for browsertest.Eval[string](t, ctx, `document.querySelector("#live h1").textContent`) != want {
 			time.Sleep(50 * time.Millisecond) // the browser's own time limit ends this
 		}
+	}
+}
+
+func TestAnOpenPageCallsNothingNewestWhileItsServerIsSilent(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	ctx, f := browsertest.Open(t), newFixture(t)
+	f.publish("a post")
+	site := f.handler
+	f.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodHead {
+			select {
+			case <-r.Context().Done():
+			case <-t.Context().Done():
+			}
+			return
+		}
+		site.ServeHTTP(w, r)
+	})
+	const hasten = `{ const real = setTimeout; setTimeout = (f, ms, ...rest) => real(f, ms / 40, ...rest); }`
+	if _, err := chromedp.Call(ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: hasten}); err != nil {
+		t.Fatal(err)
+	}
+	browsertest.Do(t, ctx, chromedp.Navigate(f.serve()))
+	for browsertest.Eval[string](t, ctx, `document.querySelector("#live h1").textContent`) != english.Say("site.error.behind") {
+		time.Sleep(50 * time.Millisecond) // the browser's own time limit ends this
 	}
 }

@@ -5,6 +5,7 @@
 const notice = document.getElementById("fresh");
 const live = () => document.getElementById("live");
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+const patience = 40000; // well over the long poll
 let pending = null; // a newer rendering that is not shown yet
 
 // Nothing moves under someone who is reading further down, or copying a post.
@@ -29,9 +30,12 @@ function vouch(sure) {
 
 async function follow() {
   for (;;) {
+    const silence = setTimeout(vouch, patience, false); // a slow page is not given up
     try {
       const next = (pending ?? live()).dataset.next;
-      const poll = await fetch(`/api/v1/rounds/${next}.bin?wait=25`, { method: "HEAD", cache: "no-store" });
+      const poll = await fetch(`/api/v1/rounds/${next}.bin?wait=25`, {
+        method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(patience),
+      });
       if (!poll.ok) await sleep(2000 + 3000 * Math.random());
       const page = await fetch(location.pathname + location.search, { cache: "no-cache" });
       vouch(page.ok);
@@ -43,6 +47,7 @@ async function follow() {
       vouch(false);
       await sleep(5000);
     }
+    clearTimeout(silence);
     do await sleep(500); while (document.hidden);
   }
 }
