@@ -78,5 +78,5 @@ The review of b1f8cdc suspected these by reading, and had no test for them.
 
 ## Load
 
-- A hostile proposer can move the deadline about 4 s earlier. Not looked at yet.
+- A hostile proposer can move the deadline about 4 s earlier. True: see [bug 135](bug-135-early-close.md).
 - The first era does not wait for seven keys, which is a race at founding. Not looked at yet.

@@ -191,6 +191,7 @@ func (r *Round) announce() {
 		}
 		for chunk := range slices.Chunk(submissions, ledger.MaxHoldings) {
 			r.Submit(ledger.Holdings{Round: r.Number, Submissions: chunk})
+			r.announcedAt = r.blocks
 		}
 	}
 }

@@ -122,6 +122,38 @@ func TestTrapAStallComesAfterEveryClose(t *testing.T) {
 	}
 }
 
+// An upload comes three seconds before the deadline. The next two proposers lie. They take their
+// time, and leave out every holding. With votes to close, they would close the round without the client.
+func TestHostileProposersCannotCloseARoundBeforeItsHoldings(t *testing.T) {
+	for name, isAdmitted := range map[string]bool{"an honest client": true, "a member that never gets in": false} {
+		withServer(t, name, func(s *testServer) {
+			s.vouch(true, true, 2, 3, 4, 5)
+			for time.Until(s.round.Terms.Deadline) > 3*time.Second {
+				s.log(nil)
+			}
+			sub := newSubmission(1, 'a')
+			s.HandleForward(2, s.forward(sub))
+			s.quiesce()
+			s.log(nil) // was under way
+			for range federation.Faulty {
+				time.Sleep(1600 * time.Millisecond)
+				s.log(nil)
+			}
+			s.Do(func() {
+				if slices.Contains(s.Submitted, closeVote) {
+					s.T.Error("it voted before an honest server could propose its holdings")
+				}
+			})
+			if isAdmitted {
+				s.admit(sub)
+			}
+			if got, late := s.awaitVote(silence(0, 0)); got != closeVote || late > 3*time.Second {
+				s.T.Errorf("it voted %#v, %v after the deadline", got, late)
+			}
+		})
+	}
+}
+
 var closeVote, stallVote ledger.Statement = ledger.Close{Round: number}, ledger.Stall{Round: number}
 
 func TestAServerVotesCloseOnlyIfFiveVouch(t *testing.T) {
