@@ -59,6 +59,9 @@ func Open(ctx context.Context, o Terminal, rules federation.Federation, timeout 
 	if _, err := draftFederation(rules, nil); err != nil {
 		return err
 	}
+	if err := federation.CheckPeriod(rules.Period, p.card); err != nil { // the others must reach that card's address
+		return err
+	}
 	l, err := net.Listen("tcp", p.listenAddress)
 	if err != nil {
 		return fmt.Errorf("cannot open the port for clients (%w): stop what is using it, or let another operator open the ceremony",

@@ -164,6 +164,9 @@ func Assemble(rules federation.Federation, paths []string) (*federation.Federati
 			return nil, err
 		}
 	}
+	if err := federation.CheckPeriod(rules.Period, cards[:]...); err != nil {
+		return nil, err
+	}
 	return Found(rules, cards)
 }
 
@@ -280,6 +283,9 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%s\nA round every %v, opened only for a crowd of %d or more.\n",
 		sanitize.Text(f.Name), f.Period, f.MinCrowd)
+	if federation.CheckPeriod(f.Period, f.Servers[:]...) != nil {
+		fmt.Fprintf(w, "%s\n", shortPeriodAdvice)
+	}
 	fmt.Fprintf(w, "A member that is away for %v expires, and rejoins by itself.\n", f.MaxAbsence())
 	if f.Tables == federation.Whole {
 		fmt.Fprintf(w, "Tables are whole, and made for %d posts: %d when it is quiet, and at most %d.\n",

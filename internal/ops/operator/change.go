@@ -66,6 +66,11 @@ type ChangeRequest struct {
 func (req ChangeRequest) change(fed *federation.Federation) (c federation.Change, err error) {
 	c = federation.Change{Seat: req.Seat, Period: cmp.Or(req.Period, fed.Period),
 		MinCrowd: cmp.Or(req.MinCrowd, fed.MinCrowd)}
+	if c.Period != fed.Period { // a federation with too short a period can still make other changes
+		if err := federation.CheckPeriod(c.Period, fed.Servers[:]...); err != nil {
+			return c, err
+		}
+	}
 	if req.Seat == 0 {
 		return c, nil
 	}

@@ -29,6 +29,9 @@ const maxRemovalsShown = 5
 // overdueAfter is how long after its deadline an unpublished round gets advice.
 const overdueAfter = time.Minute
 
+var shortPeriodAdvice = fmt.Sprintf("The period is under %v, so two lying servers can abort rounds and keep sources out of them. "+
+	"Five operators must run `lanternwall vote rules --period 30s`.", federation.LeastPeriod)
+
 // A Report is a server's status, and what its operator should do about it.
 type Report struct {
 	*health.Status
@@ -55,6 +58,9 @@ func Assess(s *health.Status) Report {
 	if s.Connections == 0 && portIn(s.ListensAt) != portIn(s.Announces) {
 		r.advise("Clients are told to come to %s, but this server listens at %s, and has none. Make the ports under [listen] in server.toml match your card, or forward them.",
 			sanitize.Text(s.Announces), sanitize.Text(s.ListensAt))
+	}
+	if s.PeriodTooShort {
+		r.advise("%s", shortPeriodAdvice)
 	}
 	r.assessPeers()
 	r.assessChanges()

@@ -53,6 +53,8 @@ type Status struct {
 	AwaitsRound    bool `json:"awaits_round,omitempty"`    // it is catching up only for a round that may not be co-signed yet
 	CrowdTooSmall  bool `json:"too_few,omitempty"`         // the newest round was aborted for too small a crowd
 
+	PeriodTooShort bool `json:"period_too_short,omitempty"` // see federation.CheckPeriod
+
 	LogAheadSeconds int64 `json:"log_ahead_seconds,omitempty"` // of this server's clock, if that is over ledger.MaxClockLead
 
 	ListensAt string `json:"listens_at,omitempty"` // for clients
