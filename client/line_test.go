@@ -17,6 +17,8 @@ type line struct {
 	mu     sync.Mutex
 	freeAt time.Time
 	sent   int
+
+	shutUntil [8]time.Time // by server: its receive window is shut until then, so nothing leaves for it
 }
 
 const (
@@ -36,13 +38,19 @@ func (l *line) occupy(bytes int) time.Duration {
 	return time.Until(l.freeAt)
 }
 
+func (l *line) shut(server int, d time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.shutUntil[server] = time.Now().Add(d)
+}
+
 type segment struct {
 	bytes  []byte
 	sentAt time.Time
 }
 
 // connect puts the line in front of a connection to a server.
-func (l *line) connect(w *testFederation, server net.Conn) net.Conn {
+func (l *line) connect(w *testFederation, n int, server net.Conn) net.Conn {
 	near, far := net.Pipe()
 	ctx, cancel := context.WithCancel(w.ctx)
 	context.AfterFunc(ctx, func() { far.Close(); server.Close() })
@@ -84,6 +92,10 @@ func (l *line) connect(w *testFederation, server net.Conn) net.Conn {
 	w.running.Go(func() { deliver(down, far) })
 	w.running.Go(func() {
 		each(buffered, func(s segment) {
+			l.mu.Lock()
+			opensAt := l.shutUntil[n]
+			l.mu.Unlock()
+			sleep(ctx, time.Until(opensAt))
 			sleep(ctx, l.occupy(len(s.bytes)))
 			up <- segment{s.bytes, time.Now()}
 		})

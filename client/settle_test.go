@@ -181,7 +181,7 @@ func TestTrapWholeTablesKeepTheirOwnTimes(t *testing.T) {
 	t.Parallel()
 	const ms = time.Millisecond
 	for s, want := range map[testConfig]struct{ first, last time.Duration }{
-		whole:    {3000 * ms, 13500 * ms},
+		whole:    {3000 * ms, 10500 * ms},
 		factored: {5850 * ms, 14850 * ms},
 	} {
 		s.simulate(t, period, 1, func(w *testFederation) {

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 )
 
-func keptOut(t *testing.T)  { knownbug.MarkShown(t, "kept-out") }
+func keptOut(t *testing.T)  { knownbug.MarkShown(t, "short-period") }
 func collapse(t *testing.T) { knownbug.MarkShown(t, "collapse") }
 
 // A mark says that a known bug breaks one rule of the checker in one drill. A drill runs in real

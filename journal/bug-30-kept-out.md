@@ -1,6 +1,6 @@
 # Two censors kept chosen clients out of a round
 
-This is mended in part. The rest is the known issue `kept-out`.
+This is mended, except for censors that read late on the slowest lines. That is the known issue `kept-out`.
 
 ## How it showed
 
@@ -18,18 +18,35 @@ The latest first offer was 9 s before the deadline, and each censor got 3.5 s. T
 [The fix of bug 29](bug-29-own-offers.md): an earlier start, and a third of the time for each server.
 Two such censors now cost no round at a round trip of 600 ms, at 32 kbit/s with the widest table, at 512 kbit/s with whole tables, or at a period of 10 s.
 
-Two cases are still open:
+Two more changes mended what that left.
 
-- **Periods under 10 s.** A turn lasts 2 s at least, so three do not fit. Trying two servers side by side would double a crowd's handshakes just when the servers are slow.
-  That was not tried, because overload does not yet pass by itself.
-- **Censors that ask late, on the slowest lines.** A censor says *send* at the end of its turn, so that its upload shares the line with the honest server's.
-  That costs one round at 32 kbit/s with the widest table, and at 512 kbit/s with whole tables. At four times those speeds it costs none.
+**Censors that ask late.** A censor said *send* at the end of its turn, so that its upload shared the line with the honest server's. That cost a round at 32 kbit/s with the widest table, and at 512 kbit/s with whole tables.
+The wait for a reply is now shorter than the turn, by the time that the upload takes on such a line. The time that is saved goes to the third server.
+The client still uploads on a late *send*, because its own line may be what was slow. Whole tables also needed 3 s more of reserve, which came out of the spread.
+No cut-off has moved, so the rules for cancelling and retrying are as they were.
+
+**Short periods, and censors that hide records there.** A turn lasts 2 s at least, so three did not fit in a period under 10 s. The first two turns now end a *last turn* before the deadline, and the later servers are tried side by side.
+A client that began late does not hurry so, since the whole crowd is then late. The period can still be too short for the log: see [bug 106](bug-106-short-period.md).
+
+## What stays open
+
+A censor can ask at once, and shut its receive window until the third server has the line. The client's kernel then sends it the rest. We found this when we attacked the fix above.
+It costs a round at 32 kbit/s with the widest table, and at 512 kbit/s with whole tables. At twice those speeds it costs none. Each miss demotes one censor.
+
+The client cannot tell such a server from an honest one on a slower line. A factored upload fits in the kernel's buffer, so it cannot even see that bytes are waiting. Two fixes were worked out, and not built:
+
+- **Reset each connection at the end of its turn.** A line that needs over one turn for an upload would then never get in, where now it does. And a crowd would shake hands anew whenever receipts are late.
+- **Leave the time of three uploads for the last turn.** The first two turns would last 3 s, so the crowd would dial at every slow block.
 
 ## Cost
 
-See bug 29.
+See bug 29. Besides:
+
+- Uploads of whole tables reach the servers in 7.5 s, where it was 10.5 s. That was not measured at full size.
+- With whole tables, a server that is slow to reply is passed over 2 s to 5 s sooner. With factored tables it is 3 s sooner, but only on a new connection or after a change of keys.
+- At periods under 19 s, a client whose receipt is late tries its next servers sooner.
 
 ## Test
 
-In `client`: `TestCensorsCostNoRoundOnARealLine`, and `TestADeclineNearTheDeadlineCostsNoRound` with both kinds of table. Both failed before the fix.
-Still marked are the first test's case at 4 s, `TestCensorsThatHideRecordsCostAtMostTwoRounds`, and two cases of `TestCensorsThatAskLateCostNoRound`.
+In `client`: `TestCensorsCostNoRoundOnARealLine`, `TestADeclineNearTheDeadlineCostsNoRound`, `TestCensorsThatAskLateCostNoRound` and `TestCensorsThatHideRecordsCostAtMostTwoRounds`. All failed before the fixes.
+Two cases of `TestCensorsThatReadLateCostNoRound` are marked.

@@ -221,7 +221,7 @@ func TestOffersKeepTheirDistanceAtTheDeadline(t *testing.T) {
 		*s.timing = timingFor(period, federation.Whole)
 		r := s.uploader.uploadTo(s.schedule.next)
 		r.round.terms.Deadline = s.time.Wall
-		_, turn := s.uploader.turn(r, s.servers.peers[0])
+		_, turn := s.uploader.turn(r, s.servers.peers[0], 0)
 		if half := s.uploader.halfTimeLeft(r); half != want || turn != want {
 			t.Errorf("at a period of %v they are %v and %v apart, want %v", period, half, turn, want)
 		}
