@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
@@ -109,37 +110,63 @@ func (a *Archive) eraseDamaged(n uint64) error {
 	return shred(separatePath(a.dir, n))
 }
 
-// extent returns where in "rounds" the original copy of round n lies. Without the round's index
-// entry, that is all that no sound entry claims. The other rounds there are unreadable too.
-// It fails if so many entries are unreadable that the disk seems to have gone away.
+// extent returns where in "rounds" the original copy of round n lies. Without the round's index entry,
+// it searches what no sound entry claims, and leaves out the sound rounds on either side. It fails if that
+// cannot be read, or if so many entries are unreadable that the disk seems to have gone away.
 func (a *Archive) extent(n uint64) (from, to int64, err error) {
 	unreadable := 0
-	// nearest returns the first sound entry from n on, by steps of 1 or -1. It is nil at either end.
-	nearest := func(step int64) (*indexEntry, bool, error) {
-		for i := int64(n); 0 <= i && uint64(i) < max(a.next, a.unreadTo); i += step {
+	// nearest returns the first sound entry from n on, by steps of 1 or -1, and its round. It is nil at either end.
+	nearest := func(step int64) (*indexEntry, int64, error) {
+		i := int64(n)
+		for ; 0 <= i && uint64(i) < max(a.next, a.unreadTo); i += step {
 			e, err := a.readIndex(uint64(i))
 			if durable.Lost(err) {
 				unreadable++
 			}
 			if unreadable > maxUnreadable {
-				return nil, false, errGone
+				return nil, i, errGone
 			} else if !errors.Is(err, errCorrupt) {
-				return e, uint64(i) == n, err
+				return e, i, err
 			}
 		}
-		return nil, false, nil
+		return nil, i, nil
 	}
-	before, own, err := nearest(-1)
+	before, first, err := nearest(-1)
 	if err != nil {
 		return 0, 0, err
-	} else if own {
+	} else if first == int64(n) && before != nil {
 		return before.Offset, before.end(), nil
 	} else if before != nil {
 		from = before.end()
 	}
-	after, _, err := nearest(1)
-	if after == nil {
-		return from, a.roundsEnd, err
+	after, last, err := nearest(1)
+	if to = a.roundsEnd; after != nil {
+		to = after.Offset
 	}
-	return from, after.Offset, nil
+	rounds := &watchedReader{ReaderAt: io.NewSectionReader(a.rounds, 0, to), err: err}
+	for i := first + 1; i < last && rounds.err == nil; i++ {
+		b, offset, end := findOriginal(rounds, uint64(i), from)
+		if i < int64(n) {
+			from = end
+		} else if b != nil && i == int64(n) {
+			return offset, end, nil
+		} else if b != nil {
+			return from, offset, nil
+		}
+	}
+	return from, to, rounds.err
+}
+
+// A watchedReader remembers a failure.
+type watchedReader struct {
+	io.ReaderAt
+	err error
+}
+
+func (w *watchedReader) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := w.ReaderAt.ReadAt(p, offset)
+	if err != nil && err != io.EOF {
+		w.err = errGone
+	}
+	return n, err
 }

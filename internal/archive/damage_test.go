@@ -277,3 +277,35 @@ func TestADiskThatHasGoneAwayIsNotOverwritten(t *testing.T) {
 	}
 	fill(t, open(t, dir), log.Rounds)
 }
+
+// The disk fails its reads for a while, and a reader asks for a round with a post that is withheld here.
+func TestErasingOneRoundWithoutItsIndexEntrySparesTheOthers(t *testing.T) {
+	for _, erasedBefore := range []bool{false, true} {
+		for _, roundsFailToo := range []bool{false, true} {
+			dir, log, list := t.TempDir(), postsLog(6), Withheld{{2, 2}: "why"}
+			fill(t, open(t, dir), log.Rounds)
+			a := open(t, dir)
+			check(t, a.Withhold(Withheld{{1, 2}: "why", {3, 2}: "why"})) // which leaves zeros on either side
+			if list[Place{1, 2}], list[Place{3, 2}] = "why", "why"; erasedBefore {
+				check(t, a.Withhold(list))
+			}
+			index, rounds := a.index.(*os.File), a.rounds.(*os.File)
+			if a.index = (&badFile{index, 0, 1 << 40}); roundsFailToo {
+				a.rounds = unreadableFile{rounds}
+			}
+			a.withheld = list
+			if err := a.mend(log.Rounds[2], true); (err != nil) != roundsFailToo || !roundsFailToo && onDisk(dir, "unlawful 2") {
+				t.Errorf("erased before %v, rounds fail too %v: %v, or the text is left", erasedBefore, roundsFailToo, err)
+			}
+			a.index, a.rounds = index, rounds
+			for _, n := range []int{0, 4, 5} {
+				wantRound(t, a, log.Rounds[n])
+			}
+		}
+	}
+}
+
+// An unreadableFile still takes writes.
+type unreadableFile struct{ *os.File }
+
+func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }

@@ -17,7 +17,7 @@ func (a *Archive) reindex() error {
 		return err
 	}
 	for {
-		b, offset, end := a.unindexedOriginal()
+		b, offset, end := findOriginal(a.rounds, a.next, a.roundsEnd)
 		if separate, err := os.ReadFile(separatePath(a.dir, a.next)); err == nil {
 			b, _ = spool.Salt(a.next).Cut(separate)
 		}
@@ -37,23 +37,23 @@ func (a *Archive) reindex() error {
 	}
 }
 
-// unindexedOriginal returns the next round's original copy and its place, if that follows the
-// newest round's. Between them may be zeros, where rounds have been erased.
-func (a *Archive) unindexedOriginal() (b []byte, offset, end int64) {
-	at, block := a.roundsEnd, make([]byte, durable.BlockSize)
+// findOriginal returns round n's original copy and its place, if that comes next after from. Before it
+// may be zeros, where rounds have been erased. If there is no such copy, the place is from, and empty.
+func findOriginal(rounds io.ReaderAt, n uint64, from int64) (b []byte, offset, end int64) {
+	at, block := from, make([]byte, durable.BlockSize)
 	for {
-		read, err := a.rounds.ReadAt(block, at)
+		read, err := rounds.ReadAt(block, at)
 		zeros := read - len(bytes.TrimLeft(block[:read], "\x00"))
 		if at += int64(zeros); zeros < read || err != nil {
 			break
 		}
 	}
 	// A record begins with its length, of which up to three bytes are zero.
-	for offset := max(at-3, a.roundsEnd); offset <= at; offset++ {
-		if encoded, intact := spool.Salt(a.next).Section(a.rounds, offset); intact {
+	for offset := max(at-3, from); offset <= at; offset++ {
+		if encoded, intact := spool.Salt(n).Section(rounds, offset); intact {
 			b, _ = io.ReadAll(encoded) // a part of a round does not parse
 			return b, offset, offset + spool.HeaderSize + encoded.Size()
 		}
 	}
-	return nil, a.roundsEnd, a.roundsEnd
+	return nil, from, from
 }

@@ -149,6 +149,13 @@ func (a *Archive) Withhold(list Withheld) (err error) {
 	return err
 }
 
+// Withheld returns the list that was last given to Withhold.
+func (a *Archive) Withheld() Withheld {
+	a.appendMu.Lock()
+	defer a.appendMu.Unlock()
+	return a.withheld
+}
+
 // Fill takes from another copy of a stored round the texts that the archive lacks and
 // does not withhold, or the whole round if it is damaged. The copy need not have been verified.
 func (a *Archive) Fill(other *record.Round) error {

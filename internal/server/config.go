@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -15,8 +16,9 @@ import (
 // Config is all that [Run] needs.
 type Config struct {
 	homedir.Contents
-	Logger *slog.Logger
-	warm   bool // this process has seen the present era begin
+	Logger   *slog.Logger
+	warm     bool              // this process has seen the present era begin
+	withheld *archive.Withheld // the list that was in force as the last era ended, or a nil one
 	// Restart replaces the process with a new one, and returns only if it cannot. A server calls it
 	// when it has retired. Load sets it to fail, since the process may do more than run this server.
 	Restart func() error

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 )
 
@@ -23,6 +24,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	known := federation.NewDirectory(newest)
 	webPort := newWebPort(config)
+	config.withheld = new(archive.Withheld)
 	for ; ; config.warm = true {
 		config.Federation = known.Federation()
 		runEra := runSeated

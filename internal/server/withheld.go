@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/peer"
+	"github.com/lanternwall/lanternwall/internal/server/replica"
 	"github.com/lanternwall/lanternwall/internal/sys/version"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -27,16 +28,22 @@ const (
 )
 
 // startWithholding erases the posts that are in the operator's list at path. It goes on
-// applying changes to the list until stop is called.
-func startWithholding(ctx context.Context, a *archive.Archive, path string, log *slog.Logger) (stop func(), err error) {
+// applying changes to the list until stop is called. That leaves the list in last, which stands in
+// for a damaged file in the next era.
+func startWithholding(
+	ctx context.Context, a *archive.Archive, path string, last *archive.Withheld, log *slog.Logger,
+) (stop func(), err error) {
 	list, err := withhold.Apply(a, path)
+	if unread := a.Withheld() == nil; unread && *last != nil { // Watch reports the error, and tries again
+		list, err = *last, a.Withhold(*last)
+	}
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup
 	watching.Go(func() { withhold.Watch(ctx, a, path, list, log) })
-	return func() { cancel(); watching.Wait() }, nil
+	return func() { cancel(); watching.Wait(); *last = a.Withheld() }, nil
 }
 
 // fetchMissingTexts keeps asking one peer for the texts that the archive lacks.
@@ -78,15 +85,30 @@ func sendReport(conn wire.Conn, a *archive.Archive) error {
 	return conn.Send(m)
 }
 
+// maxMissed is how many requests for a report may fail, or fail to come, while the log is connected.
+// One end of each pair dials the log's link, so only these requests test both addresses.
+const maxMissed = 2
+
 // peerReports keeps what each peer last said in [sendReport].
 type peerReports struct {
 	links    *peer.Links
+	log      *replica.Log
 	interval time.Duration
 	latest   [federation.Size]struct {
 		mu    sync.Mutex
 		gaps  health.MissingTexts
 		build string
+
+		unanswered, unasked int // intervals in a row
 	}
+}
+
+// askedBy notes that a peer has got through to this server.
+func (r *peerReports) askedBy(server int) {
+	latest := &r.latest[server-1]
+	latest.mu.Lock()
+	defer latest.mu.Unlock()
+	latest.unasked = 0
 }
 
 // poll asks one peer for its report at each interval, until ctx ends.
@@ -95,24 +117,29 @@ func (r *peerReports) poll(ctx context.Context, from int) {
 		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 		m, err := callOnce[*wire.Gaps](ctx, r.links, from, &wire.WantGaps{}, maxReport)
 		cancel()
+		connected := r.log.Status().Peers[from-1].Connected
+		latest := &r.latest[from-1]
+		latest.mu.Lock()
+		if latest.unanswered, latest.unasked = latest.unanswered+1, latest.unasked+1; !connected {
+			latest.unanswered, latest.unasked = 0, 0
+		}
 		if err == nil {
 			gaps := health.MissingTexts{Total: int(min(m.Total, math.MaxInt32))}
 			for _, g := range m.Newest {
 				gap := archive.Gap{Round: g.Round, Post: int(g.Post), Reason: string(g.Reason)}
 				gaps.Newest = append(gaps.Newest, gap)
 			}
-			latest := &r.latest[from-1]
-			latest.mu.Lock()
-			latest.gaps, latest.build = gaps, string(m.Version)
-			latest.mu.Unlock()
+			latest.gaps, latest.build, latest.unanswered = gaps, string(m.Version), 0
 		}
+		latest.mu.Unlock()
 	}
 }
 
-// of returns a peer's latest report.
-func (r *peerReports) of(server int) (gaps health.MissingTexts, build string) {
-	latest := &r.latest[server-1]
+// describe adds a peer's latest report to its status.
+func (r *peerReports) describe(p *health.PeerStatus) {
+	latest := &r.latest[p.Server-1]
 	latest.mu.Lock()
 	defer latest.mu.Unlock()
-	return latest.gaps, latest.build
+	p.MissingTexts, p.Build = latest.gaps, latest.build
+	p.Deaf, p.NeverCalls = p.Connected && latest.unanswered > maxMissed, p.Connected && latest.unasked > maxMissed+1
 }

@@ -54,6 +54,9 @@ func Assess(s *health.Status) Report {
 		r.advise("HTTPS has no new certificate, because %s. The server tries again by itself, or at once if you restart it.",
 			sanitize.Text(s.HTTPSProblem))
 	}
+	if s.WithheldProblem != "" {
+		r.advise("This server keeps its last list of withheld posts, but would not start again: %s.", sanitize.Text(s.WithheldProblem))
+	}
 	// A client that has got through shows that the port is forwarded.
 	if s.Connections == 0 && portIn(s.ListensAt) != portIn(s.Announces) {
 		r.advise("Clients are told to come to %s, but this server listens at %s, and has none. Make the ports under [listen] in server.toml match your card, or forward them.",
@@ -141,7 +144,7 @@ func (r *Report) mayFetchFrom(p health.PeerStatus) bool {
 
 func (r *Report) assessPeers() {
 	alone := !slices.ContainsFunc(r.Peers, func(p health.PeerStatus) bool { return p.Connected })
-	faulty := 0
+	faulty, neverCall := 0, 0
 	for _, p := range r.Peers {
 		switch {
 		case p.OtherVersion:
@@ -150,6 +153,8 @@ func (r *Report) assessPeers() {
 		case alone: // the fault is more likely here
 		case !p.Connected:
 			r.advise("Server %d (%s) cannot be reached. Tell its operator.", p.Server, p.Name)
+		case p.Deaf:
+			r.advise("Server %d (%s) runs, but does not answer at its address. It counts as faulty. Tell its operator.", p.Server, p.Name)
 		case r.lags(p):
 			r.advise("Server %d (%s) is behind. If it has not caught up in a few minutes, tell its operator.",
 				p.Server, p.Name)
@@ -168,6 +173,12 @@ func (r *Report) assessPeers() {
 		if r.peerCondition(p) != "ok" {
 			faulty++
 		}
+		if p.NeverCalls {
+			neverCall++
+		}
+	}
+	if neverCall > federation.Faulty {
+		r.advise("The other servers do not get through to this one, so it counts as faulty. Check its firewall, and its addresses in federation.toml. `lanternwall federation move` corrects those.")
 	}
 	if r.State == health.Serving && faulty >= federation.Faulty {
 		r.advise("There is no server to spare. Do not stop or upgrade this one now.")
@@ -184,6 +195,8 @@ func (r *Report) peerCondition(p health.PeerStatus) string {
 		words = append(words, "another version")
 	} else if !p.Connected {
 		words = append(words, "unreachable")
+	} else if p.Deaf {
+		words = append(words, "takes no calls")
 	} else if r.lags(p) {
 		words = append(words, "behind")
 	}

@@ -86,7 +86,7 @@ func newsroomProgress(s *health.Status, m ledger.NewsroomVote) (sentence string,
 	}
 	for _, p := range s.NewsroomMotions {
 		if p.SameMotion(m) && slices.Contains(p.Servers, s.Server) {
-			return fmt.Sprintf("Voted for %s (key %s) to have %s: %d of the %d votes it needs. Each lasts a week from when it was first cast, and cannot be renewed.%s",
+			return fmt.Sprintf("Voted for %s (key %s) to have %s: %d of the %d votes it needs. Each lasts a week from when it was first cast, and cannot be renewed. All end if another motion on this newsroom carries first.%s",
 				m.Name, KeyText(m.Newsroom), describeQuota(m), len(p.Servers), federation.Quorum,
 				describeCancelled("would be", after)), true
 		}

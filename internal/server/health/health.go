@@ -60,7 +60,8 @@ type Status struct {
 	ListensAt string `json:"listens_at,omitempty"` // for clients
 	Announces string `json:"announces,omitempty"`  // the address that clients are told
 
-	HTTPSProblem string `json:"https_problem,omitempty"` // why the last attempt to get a certificate failed
+	HTTPSProblem    string `json:"https_problem,omitempty"`    // why the last attempt to get a certificate failed
+	WithheldProblem string `json:"withheld_problem,omitempty"` // why the list of withheld posts cannot be read
 
 	Era            int            `json:"era"` // how many times the federation has changed
 	EraFingerprint string         `json:"era_fingerprint"`
@@ -173,6 +174,8 @@ type PeerStatus struct {
 	Name         string       `json:"name"`
 	Build        string       `json:"build,omitempty"` // the version that the peer last reported
 	Connected    bool         `json:"connected"`
+	Deaf         bool         `json:"deaf,omitempty"`          // it is connected, but has not answered at its own address for some periods
+	NeverCalls   bool         `json:"never_calls,omitempty"`   // it is connected, but has not got through to this server's for as long
 	OtherVersion bool         `json:"other_version,omitempty"` // it answers, but with another version of the protocol
 	Height       int64        `json:"height"`
 	Published    uint64       `json:"published"`      // how many rounds the peer has reported to the log
