@@ -16,26 +16,33 @@ A fetched block must follow the server's own. A snapshot had no such test, and h
 
 Before a snapshot, the server asks every peer for a header to compare with its own last block. That is the next block's, if the peer still has it.
 
-Blocks are pruned within minutes, and keeping every hash would take gigabytes a year. But servers with old disks begin a second history after a pause, and later than the true history ended.
+Blocks are pruned within minutes, and keeping every header would take too much room. But servers with old disks begin a second history after a pause, and later than the true history ended.
 So each server keeps the headers that follow a pause. One of those is no higher than the true server's next block, and has a later time or another parent.
 No single history has both, so the server stops and erases nothing. The header needs five signatures, so two liars can stop nobody.
 [The protocol](../docs/protocol.md#two-histories) has the rules.
 
-## What it cannot find
+## When no landmark is left
 
-Once the next block is pruned everywhere, only a landmark or a co-signed round can show the fork. There is no such landmark in these cases:
+The first fix found nothing if the two histories ran at once, if the second had paused 256 times since, or if those who saw it begin had lost their disks. That was marked `fork-without-landmark`.
 
-- The two histories ran at the same time, which takes three servers that go on signing both. Or the clocks went back too.
-- The second history has paused 256 times since, or every server that saw it begin has lost its disk or does not answer.
+Now each server keeps a *trail*: eight bytes of the hash of each block, for the last 8 million blocks. Three trails with another hash at the server's height stop it, and it erases nothing.
+That needs no pause and no clock. Two liars are one too few to stop anybody.
 
-The server then stops at the first contradicting round, as before. `TestNoSnapshotOfASecondHistoryIsTakenOnceItsLandmarkIsGone` shows the loss, and is marked `fork-without-landmark`.
+A ledger is given up only if three peers that offer the snapshot have its last block in their trails. Otherwise it is first saved in `data/log/aside`, and the operator is warned.
+
+Such a server still goes on, unless a landmark or a co-signed round contradicts it. Its peers then hold nothing about that height, so an honest absence looks the same.
+To stop there would keep out every server that was away while the others were rebuilt, and two silent liars would make that likelier.
+
+Co-signed rounds alone were not enough. They say nothing of members who enrolled, or posts that were admitted, since the last one.
 
 ## Cost
 
 One more round trip before a snapshot, and up to three seconds if a peer is silent. A file of at most about 300 KB, which is written after each pause.
+The trail takes 12 bytes a block, up to 101 MB, and one more sync for each snapshot. The time was not measured.
 A program without the new request gives no answer, so a server that has blocks takes no snapshot from it, and says that it cannot catch up.
 
 ## Test
 
 `TestNoSnapshotOfASecondHistoryIsTaken` has forks at the last block and earlier, with the next block stored and pruned. It also has servers that only lag, which must catch up.
 `TestTwoLiarsForgeNoLandmark` and `TestASnapshotComesOnlyFromAPeerThatCompared` have the liars.
+`TestNoSnapshotOfASecondHistoryIsTakenOnceItsLandmarkIsGone` was the marked test. `internal/order/trail_test.go` has false trails, damaged ones, and the ledger that is set aside.

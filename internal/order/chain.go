@@ -227,6 +227,7 @@ func (c *chain) advance(d *decidedBlock, next sm.State) {
 	if d.block.Time.Sub(c.state.LastBlockTime) >= minPause {
 		c.landmarks.add(landmark{d.block.Header, d.commit})
 	}
+	c.extendTrail(d.commit)
 	c.state = next
 	c.mu.Lock()
 	defer c.mu.Unlock()

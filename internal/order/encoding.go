@@ -201,6 +201,7 @@ const (
 	snapshotRequest            // -> a field with the commit, then the body from offset on
 	landmarkRequest            // -> a landmark to compare with the block at height, or nothing
 	endorsementsRequest        // -> the endorsements of the snapshots that the server holds
+	trailRequest               // -> the start of the hash of the block at height, or nothing
 
 	requestKinds
 )

@@ -138,29 +138,45 @@ func (c *chain) landmarkFor(height int64) []byte {
 }
 
 // compareHistories must come before a snapshot replaces our blocks. It returns the peers that have
-// answered. If any proves a second history, it ends Run and returns none.
-func (l *Log) compareHistories(ctx context.Context, peers []int) (answered []int) {
-	own := l.chain.head()
+// answered, and those whose trail has our last block. If a landmark or three trails prove a second
+// history, it ends Run and returns none.
+func (l *Log) compareHistories(ctx context.Context, own head, peers []int) (answered, agreed []int) {
 	if own.height == 0 {
-		return peers
+		return peers, nil
 	}
-	replies, errs := make([][]byte, len(peers)), make([]error, len(peers))
+	type answer struct {
+		landmark, trail       []byte
+		landmarkErr, trailErr error
+	}
+	answers := make([]answer, len(peers))
 	var asking sync.WaitGroup
 	for i, peer := range peers {
-		asking.Go(func() {
-			replies[i], errs[i] = l.sendRequest(ctx, peer, request{kind: landmarkRequest, height: own.height}, reportTimeout)
-		})
+		a := &answers[i]
+		ask := func(kind uint8) ([]byte, error) {
+			return l.sendRequest(ctx, peer, request{kind: kind, height: own.height}, reportTimeout)
+		}
+		asking.Go(func() { a.landmark, a.landmarkErr = ask(landmarkRequest) })
+		asking.Go(func() { a.trail, a.trailErr = ask(trailRequest) })
 	}
 	asking.Wait()
-	for i, peer := range peers {
-		if errs[i] != nil {
-			continue
-		}
-		if m, err := parseLandmark(replies[i]); err == nil && m.contradicts(own) && l.chain.verify(m.commit) == nil {
+	differing := 0
+	for i, a := range answers {
+		if m, err := parseLandmark(a.landmark); err == nil && m.contradicts(own) && l.chain.verify(m.commit) == nil {
 			l.forked(m.header.Height)
-			return nil
+			return nil, nil
 		}
-		answered = append(answered, peer)
+		if bytes.Equal(a.trail, own.commit.BlockID.Hash[:trailHash]) {
+			agreed = append(agreed, peers[i])
+		} else if len(a.trail) > 0 {
+			differing++
+		}
+		if a.landmarkErr == nil && a.trailErr == nil {
+			answered = append(answered, peers[i])
+		}
 	}
-	return answered
+	if differing > faulty {
+		l.forked(own.height)
+		return nil, nil
+	}
+	return answered, agreed
 }

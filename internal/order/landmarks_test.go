@@ -16,7 +16,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
@@ -94,6 +93,7 @@ func TestNoSnapshotOfASecondHistoryIsTaken(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			l, others := handMadeLog(t, own, noFork), handMadeLog(t, test.ahead, test.forkAt)
+			must.Get(0, os.Remove(filepath.Join(others.cfg.Dir, trailFile))) // landmarks must do alone
 			if test.ahead == near {
 				others.chain.landmarks.kept = nil
 			}
@@ -144,15 +144,21 @@ func TestTwoLiarsForgeNoLandmark(t *testing.T) {
 
 func TestASnapshotComesOnlyFromAPeerThatCompared(t *testing.T) {
 	t.Parallel()
-	l := handMadeLog(t, 7, noFork)
-	catchUpFrom(l, handMadeLog(t, 22, 5), all[:5], func(_ int, r request, honest []byte) ([]byte, error) {
-		if r.kind == landmarkRequest {
-			return nil, context.DeadlineExceeded
+	others := handMadeLog(t, 22, 5)
+	for unanswered, empty := range map[uint8]uint8{landmarkRequest: trailRequest, trailRequest: landmarkRequest} {
+		l := handMadeLog(t, 7, noFork)
+		catchUpFrom(l, others, all[:5], func(_ int, r request, honest []byte) ([]byte, error) {
+			switch r.kind {
+			case unanswered:
+				return nil, context.DeadlineExceeded
+			case empty:
+				return nil, nil
+			}
+			return honest, nil
+		})
+		if height := l.chain.head().height; height != 7 {
+			t.Errorf("the server has gone on to block %d", height)
 		}
-		return honest, nil
-	})
-	if height := l.chain.head().height; height != 7 {
-		t.Errorf("the server has gone on to block %d", height)
 	}
 }
 
@@ -193,12 +199,16 @@ func TestAPeerCannotAskForLandmarksWithoutEnd(t *testing.T) {
 	t.Error("every request was answered")
 }
 
-// The servers that saw the second history begin have since lost their disks, or it has paused too often.
+// The second history has paused too often, or never did.
 func TestNoSnapshotOfASecondHistoryIsTakenOnceItsLandmarkIsGone(t *testing.T) {
-	knownbug.Mark(t, "fork-without-landmark")
-	l, others := handMadeLog(t, 7, noFork), handMadeLog(t, 22, 5)
-	others.chain.landmarks.kept = nil
-	if catchUpFrom(l, others, all[:5], nil); l.chain.head().height != 7 {
-		t.Errorf("the server with the true log is at block %d of the second", l.chain.head().height)
+	t.Parallel()
+	for _, forkAt := range []int64{5, 7} {
+		l, others := handMadeLog(t, 7, noFork), handMadeLog(t, 22, forkAt)
+		others.chain.landmarks.kept = nil
+		before := filesOf(l)
+		stopped := catchUpFrom(l, others, all[:5], nil)
+		if l.chain.head().height != 7 || !errors.Is(stopped, ErrForked) || !maps.Equal(filesOf(l), before) {
+			t.Errorf("the server with the true log is at block %d: %v", l.chain.head().height, stopped)
+		}
 	}
 }

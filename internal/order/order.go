@@ -5,8 +5,8 @@
 // (engine.go), with a few more rules that keep two liars from stalling it (locks.go). What
 // surrounds them is ours, because the stock node cannot recover unaided: the mempool (pool.go), the
 // links between servers (network.go), the committed blocks (chain.go), the files (disk.go), the record
-// of our votes (wal.go, resume.go), catching up (catchup.go, landmarks.go, endorsements.go), and when
-// a server that starts may sign (start.go, progress.go).
+// of our votes (wal.go, resume.go), catching up (catchup.go, landmarks.go, trail.go,
+// endorsements.go), and when a server that starts may sign (start.go, progress.go).
 //
 // The terms here are CometBFT's. A server is a validator, and a statement is a transaction. A
 // height is a block's number. A round is one attempt to decide one height, with a proposal,

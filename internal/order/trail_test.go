@@ -1,0 +1,72 @@
+package order
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
+
+// withTrails has the first peers give these answers about their trails, and the others the true one.
+func withTrails(answers ...[]byte) func(int, request, []byte) ([]byte, error) {
+	return func(peer int, r request, honest []byte) ([]byte, error) {
+		if r.kind == trailRequest && peer <= len(answers) {
+			return answers[peer-1], nil
+		}
+		return honest, nil
+	}
+}
+
+func TestTwoLiarsForgeNoTrail(t *testing.T) {
+	t.Parallel()
+	l, lie := handMadeLog(t, 7, noFork), make([]byte, trailHash)
+	stopped := catchUpFrom(l, handMadeLog(t, 22, noFork), all[:5], withTrails(lie, lie))
+	if stopped != nil || l.chain.head().height != 22 {
+		t.Errorf("the server is at block %d: %v", l.chain.head().height, stopped)
+	}
+	if _, err := os.Stat(filepath.Join(l.cfg.Dir, asideDir)); err == nil {
+		t.Error("a ledger that led to the snapshot was set aside")
+	}
+}
+
+// Every honest server that saw the second history begin has since lost its disk. Two liars say that there is none.
+func TestALedgerThatNobodyRemembersIsSetAside(t *testing.T) {
+	t.Parallel()
+	l, others := handMadeLog(t, 7, noFork), handMadeLog(t, 22, 5)
+	others.chain.landmarks.kept = nil
+	lie, ledger, aside := l.chain.trailAt(7), l.chain.app.Snapshot(), filepath.Join(l.cfg.Dir, asideDir)
+	forgetful := withTrails(lie, lie, nil, nil, nil)
+
+	must.Get(0, os.WriteFile(aside, nil, 0o600)) // so that the folder cannot be made
+	catchUpFrom(l, others, all[:5], forgetful)
+	if err := l.catchUp(t.Context()); !errors.Is(err, ErrDisk) || l.chain.head().height != 7 {
+		t.Fatalf("a server that cannot save its ledger is at block %d: %v", l.chain.head().height, err)
+	}
+	must.Get(0, os.Remove(aside))
+	if stopped := catchUpFrom(l, others, all[:5], forgetful); stopped != nil || l.chain.head().height != 22 {
+		t.Fatalf("the server is at block %d: %v", l.chain.head().height, stopped)
+	}
+	if kept := loadedLog(t, aside).chain; kept.head().height != 7 || !bytes.Equal(kept.app.Snapshot(), ledger) {
+		t.Errorf("what was set aside is at block %d", kept.head().height)
+	}
+}
+
+func TestATrailNamesNoBlockThatItLacks(t *testing.T) {
+	t.Parallel()
+	c := handMadeLog(t, 7, noFork).chain
+	if !bytes.Equal(c.trailAt(7), c.head().commit.BlockID.Hash[:trailHash]) {
+		t.Error("the last block is not in the trail")
+	}
+	path := filepath.Join(c.cfg.Dir, trailFile)
+	b := must.Get(os.ReadFile(path))
+	b[trailOffset(2)]++
+	must.Get(0, os.WriteFile(path, b, 0o600))
+	for _, height := range []int64{0, 2, 8, 7 + trailLength} {
+		if hash := c.trailAt(height); hash != nil {
+			t.Errorf("block %d is %x", height, hash)
+		}
+	}
+}
