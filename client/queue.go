@@ -211,11 +211,14 @@ func (q *queue) Build(
 	q.mu.Lock()
 	post := q.state.Outbox.Take(next)
 	inherited := q.state.Inherited
-	q.state.Inherited = false
+	q.state.Inherited, q.sender.Previous = false, q.state.LastHeader
 	q.mu.Unlock()
 
 	body, err := q.sender.Build(round, client, table, terms.SealingKeys, &post.Padded)
 	if err == nil {
+		q.mu.Lock()
+		q.state.LastHeader = submission.NameOf(body.Header.Hash())
+		q.mu.Unlock()
 		err = q.save()
 	}
 	q.mu.Lock()
@@ -266,7 +269,7 @@ func (q *queue) CopyFound(proved bool) {
 	if proved {
 		q.events.add(Event{Kind: CopyFound})
 	}
-	q.state.Inherited = false
+	q.state.Inherited, q.state.LastHeader = false, submission.Name{} // with its posts kept, it may follow the other copy
 	for _, id := range q.state.Outbox.KeepAll() {
 		q.events.add(Event{Kind: Kept, Post: PostID(id), Why: whyKept[Copied]})
 	}

@@ -1,7 +1,5 @@
 # A client whose folder was restored or copied keeps its posts, and asks
 
-One case stays open. See the end.
-
 ## How it showed
 
 The review of b1f8cdc found it.
@@ -65,10 +63,10 @@ It now looks there for each of its posts, since the other copy may have chosen a
 It costs 64 passes over the digests in a round without a receipt. And a post's ID, with the key, now shows who wrote the post. The ID is erased with the text.
 Three older tests now change the nonces in their records, so that they still need the servers to find the copy.
 
-## What stays open
+## A copy that lacks the record
 
 The copies choose different posts for round N. The one that is cut off builds N + 1 before it has the record of N, and chooses the post that the other has published.
-`TestACopyThatLacksTheRecordPublishesNothingTwice` shows it, and is marked `two-copies`. We tried two cures, and took both out:
+`TestACopyThatLacksTheRecordPublishesNothingTwice` showed it. [Bug 150](bug-150-copies-in-turn.md) has the cure. We had tried two others, and took both out:
 
 - **Asking three servers after every round without a receipt.** Overloaded servers got 9.5 handshakes a round from each client, and ten dropouts cost 60.
   That fails `TestOverloadedServersAreNotBuriedInHandshakes` and `TestAClientThatDoesNotReadIsSentLittle`, and would feed a collapse.
@@ -77,4 +75,3 @@ The copies choose different posts for round N. The one that is cut off builds N 
   Three other tests failed too. That would let two liars keep any client out, to protect those who run two copies.
 
 The client could send an empty table in N + 1 instead. But whoever withheld receipts and records from some clients would then know that none of them wrote a post of N + 1, though all were counted in its crowd.
-A cure without these faults would have each header name the admission before it, and the ledger refuse one that names another. That was not built.

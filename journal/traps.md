@@ -275,3 +275,5 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | A server on a fork releases shares | `TestTrapNoAuditBeginsUntilFiveLedgersHaveTheSameClose` and `TestTrapNoTextIsOpenedUntilFiveLedgersHaveTheSameVerdict` in internal/round | the count of witnesses | it went on alone |
 | A feed sends shares of a voided round | `TestTrapNoShareLeavesOnceTheRoundIsVoided` in internal/round | the check in the feed | the share was sent |
 | An operator voids posts that its server has | `TestTrapAServerThatHasTheTextsDoesNotVoteToVoid` in internal/server | the refusal | the vote was cast |
+| A second history's snapshot replaces a true ledger | `TestNoSnapshotOfASecondHistoryIsTakenOnceItsLandmarkIsGone` and `TestALedgerThatNobodyRemembersIsSetAside` in internal/order | the count of trails; separately, setting aside | the server went on; its ledger was gone |
+| Two copies of a folder take turns | `TestTrapTwoCopiesOfAFolderAreNotHeldInTurn` in internal/round | each of the three comparisons | the other copy's header was held |

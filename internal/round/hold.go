@@ -138,7 +138,12 @@ func (r *Round) hold(header *submission.Header, hash [32]byte, packet, attachmen
 	}); err != nil {
 		return err
 	}
-	if r.Await(r.Alive, func() bool { return r.loaded }) != nil || !r.wants(h.submissionID()) {
+	for _, other := range []*Round{r.runningRound(r.Number - 1), r.runningRound(r.Number + 1)} {
+		if other != nil {
+			other.awaitLoaded() // if it ends first, the ledger has its admissions
+		}
+	}
+	if r.awaitLoaded() != nil || !r.wants(h.submissionID()) || !r.IsAdmitted(header.Client) && r.isFromAnotherCopy(h, key) {
 		return nil
 	}
 	if h.Seeds != nil {
@@ -147,6 +152,27 @@ func (r *Round) hold(header *submission.Header, hash [32]byte, packet, attachmen
 	r.storeHolding(*h)
 	r.table.KeepAttachment(h.submissionID(), attachment)
 	return nil
+}
+
+func (r *Round) awaitLoaded() error { return r.Await(r.Alive, func() bool { return r.loaded }) }
+
+// isFromAnotherCopy reports whether h cannot come from the same folder as the client's submission to the round
+// before or after. A client makes a header before it has the record of the round before. So one copy of a folder
+// could repeat the post that another has just published. Any two sets of five holders share an honest server, which
+// refuses the second of the two. The headers of a single folder always pass.
+func (r *Round) isFromAnotherCopy(h *Holding, key ed25519.PublicKey) bool {
+	heldIn := func(number uint64) *Holding {
+		if other := r.runningRound(number); other != nil && !other.closed() {
+			return other.held[h.Header.Client]
+		}
+		return nil
+	}
+	before, after := heldIn(r.Number-1), heldIn(r.Number+1)
+	var last receipt.Admission
+	r.Log.View(func(l *ledger.Ledger) { last = l.LastAdmission(key) })
+	return last.Round == r.Number-1 && !h.Header.MayFollow(last.Header) ||
+		before != nil && !h.Header.MayFollow(submission.NameOf(before.hash)) ||
+		after != nil && !after.Header.MayFollow(submission.NameOf(h.hash))
 }
 
 // storeHolding stores a holding, in place of any other of the same client. Seeds that the server

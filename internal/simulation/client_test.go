@@ -30,9 +30,10 @@ type client struct {
 
 	reads          bool
 	skew           time.Duration
-	outboxSnapshot []byte     // of its outbox, on disk
-	queued         []string   // every text that has been in one
-	run            *clientRun // or nil
+	outboxSnapshot []byte          // of its outbox, on disk
+	lastHeader     submission.Name // is on its disk too
+	queued         []string        // every text that has been in one
+	run            *clientRun      // or nil
 
 	voided    []uint64 // the posts that were in a voided round, and have not had their owner's word since
 	undecided bool     // its owner does not give that word
@@ -173,7 +174,9 @@ func (s *clientRun) Build(round uint64, terms record.Terms, cutOff time.Time, nu
 	})
 	w.require(!slices.Contains(s.voided, post.ID), "promise 4: client %d sends a voided post again unasked", number)
 	u := &upload{client: s.client, post: post.Post(), counts: post.ID != 0}
+	s.sender.Previous = s.lastHeader
 	u.Submission = must.Get(s.sender.Build(round, number, spyEncoder{table, u}, terms.SealingKeys, &post.Padded))
+	s.lastHeader = submission.NameOf(u.Header.Hash())
 	s.outboxSnapshot = s.outbox.Snapshot()
 	w.kind.learn(u, terms)
 	w.checkBuilt(u, table)

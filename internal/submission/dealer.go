@@ -27,7 +27,7 @@ type Dealer struct {
 func (k *Dealer) Erase() { *k = Dealer{} }
 
 // startDraft starts the next submission.
-func (k *Dealer) startDraft(federation [32]byte, round uint64, client uint32, sealingKeys [Servers][]byte) *Draft {
+func (k *Dealer) startDraft(federation [32]byte, round uint64, client uint32, previous Name, sealingKeys [Servers][]byte) *Draft {
 	d := &Draft{Header: &Header{Federation: federation, Round: round, Client: client}}
 	// When any chain ends, all roots end. If a root outlived a key to which it was sealed,
 	// that key would open rounds that do not name it.
@@ -39,6 +39,7 @@ func (k *Dealer) startDraft(federation [32]byte, round uint64, client uint32, se
 		k.deal()
 	}
 	d.Roots, d.Header.Step = k.roots, k.step
+	copy(d.Header.Salt[:], previous[:])
 	d.Redraw()
 	return d
 }

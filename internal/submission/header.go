@@ -40,10 +40,24 @@ type Header struct {
 	Round      uint64
 	Client     uint32
 	Step       uint8          // how many submissions the client has made since it dealt its roots
-	Salt       [saltSize]byte // fresh, so that a copy of a client makes other seeds of the same roots
+	Salt       [saltSize]byte // [Header.Previous], then fresh bytes, so that a copy of a client makes other seeds of the same roots
 	SeedHashes [Pairs][32]byte
 	Claim      []byte // what the client says of its table, masked; see [Encoder]
 	Signature  [ed25519.SignatureSize]byte
+}
+
+// A Name is the start of a header's hash. The zero Name stands for any header.
+type Name [4]byte
+
+// NameOf returns the name of the header with that hash.
+func NameOf(hash [32]byte) Name { return Name(hash[:]) }
+
+// Previous names the last header that the client's folder made before this one.
+func (h *Header) Previous() Name { return Name(h.Salt[:]) }
+
+// MayFollow reports whether one folder can have made h just after the named header.
+func (h *Header) MayFollow(previous Name) bool {
+	return h.Previous() == Name{} || h.Previous() == previous
 }
 
 // Bytes returns the header's encoding.

@@ -181,7 +181,7 @@ func TestTrapClonedClient(t *testing.T) {
 	f := newFixture(t)
 	f.next(t)
 	draw := func(clone Dealer) (*Draft, []byte) {
-		d := clone.startDraft(f.Federation, f.Round+1, 1, f.keys)
+		d := clone.startDraft(f.Federation, f.Round+1, 1, Name{}, f.keys)
 		return d, clone.finish(d).Packets[0]
 	}
 	a, _ := draw(f.Dealer)
@@ -230,7 +230,7 @@ func TestStepsAndMemoryAreBounded(t *testing.T) {
 	sub := f.next(t)
 	for _, steps := range [][2]uint8{{15, 0}, {0, 15}, {7, 8}, {16, 0}, {0, 16}, {8, 8}, {1, 255}} {
 		var k Dealer
-		d := k.startDraft(f.Federation, f.Round, 1, f.keys)
+		d := k.startDraft(f.Federation, f.Round, 1, Name{}, f.keys)
 		for range steps[0] {
 			k.finish(d)
 		}

@@ -40,6 +40,7 @@ type Sender struct {
 	Federation [32]byte
 	Key        ed25519.PrivateKey
 	Dealer     Dealer
+	Previous   Name // for the next header; the caller keeps it up to date
 }
 
 // Build makes the submission of a post, or of none, and overwrites its seeds.
@@ -59,7 +60,7 @@ func (s *Sender) Build(
 func (s *Sender) build(
 	round uint64, client uint32, encoder Encoder, sealingKeys [Servers][]byte, post *record.Padded,
 ) *Submission {
-	d := s.Dealer.startDraft(s.Federation, round, client, sealingKeys)
+	d := s.Dealer.startDraft(s.Federation, round, client, s.Previous, sealingKeys)
 	defer d.Erase()
 	encoder.Fill(d, post)
 	d.Header.Sign(s.Key)
@@ -100,9 +101,9 @@ func NewDraft(federation [32]byte, round uint64, client uint32) *Draft {
 	return d
 }
 
-// Redraw replaces the salt, and so the seeds.
+// Redraw replaces the salt's fresh bytes, and so the seeds.
 func (d *Draft) Redraw() {
-	rand.Read(d.Header.Salt[:])
+	rand.Read(d.Header.Salt[len(Name{}):])
 	d.DeriveSeeds()
 }
 

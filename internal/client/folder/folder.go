@@ -152,6 +152,9 @@ type State struct {
 	// BegunAnew means that the outbox replaces one that was lost, and has had no header yet.
 	BegunAnew bool
 
+	// LastHeader names the last header that was made from this folder. It is zero if that is not known.
+	LastHeader [4]byte
+
 	holders [federation.Size]holder // whose the Moves are; zeros in a file from before they were noted
 }
 
@@ -188,7 +191,8 @@ const (
 	movesOffset   = 5
 	outboxOffset  = movesOffset + federation.Size*moveSize
 	holdersOffset = outboxOffset + outbox.SnapshotSize
-	stateSize     = holdersOffset + federation.Size*len(holder{})
+	headerOffset  = holdersOffset + federation.Size*len(holder{})
+	stateSize     = headerOffset + len(State{}.LastHeader)
 )
 
 // SealState encrypts s under a key that only the identity yields. The result
@@ -215,6 +219,7 @@ func (id *Identity) SealState(s *State) []byte {
 	for _, h := range s.holders {
 		plain = append(plain, h[:]...)
 	}
+	plain = append(plain, s.LastHeader[:]...)
 	return id.outboxCipher().Seal([]byte{version}, nil, plain, []byte{version})
 }
 
@@ -224,7 +229,7 @@ func (id *Identity) OpenState(file []byte) (*State, error) {
 		return nil, errOutbox
 	}
 	plain, err := id.outboxCipher().Open(nil, nil, file[1:], file[:1])
-	if err != nil || len(plain) != holdersOffset && len(plain) != stateSize {
+	if err != nil || !slices.Contains([]int{holdersOffset, headerOffset, stateSize}, len(plain)) {
 		return nil, errOutbox
 	}
 	box, err := outbox.Parse(plain[outboxOffset:holdersOffset])
@@ -239,8 +244,10 @@ func (id *Identity) OpenState(file []byte) (*State, error) {
 		address, url := slot[9:][:slot[8]], slot[urlOffset+1:][:slot[urlOffset]]
 		s.Moves[i] = Move{binary.BigEndian.Uint64(slot), string(address), string(url)}
 	}
-	for i, h := range slices.Collect(slices.Chunk(plain[holdersOffset:], len(holder{}))) {
-		s.holders[i] = holder(h)
+	plain = append(plain, make([]byte, stateSize-len(plain))...) // what an older file lacks is zero
+	for i := range s.holders {
+		s.holders[i] = holder(plain[holdersOffset+i*len(holder{}):])
 	}
+	copy(s.LastHeader[:], plain[headerOffset:])
 	return s, nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -25,6 +26,7 @@ type copyFinder struct {
 	own      [2]receipt.Admission    // the last headers made, by round modulo 2
 	hasBuilt bool                    // in this session
 	found    bool                    // a copy has been found since the last header was made
+	unseen   uint64                  // the round after the last that was settled with neither a receipt nor its digests
 
 	// These end with the first header.
 	inherited bool            // as in Config, until a copy is found
@@ -61,6 +63,19 @@ func (c *copyFinder) onBuild(round uint64, id receipt.SubmissionID) {
 	}
 }
 
+// mayMiss reports whether a report is from before a round was published. It may lack a copy's admission to that
+// round, and still clear the next. So the client must look for its posts among the round's digests.
+func (c *copyFinder) mayMiss(round uint64) bool {
+	return c.servers.count(func(p *peer) bool { return *c.reports.of(p) != nil && (*c.reports.of(p)).Next == round }) > 0
+}
+
+// onSettled notes a round's result. If a copy's post could be in it unseen, only later reports can rule that out.
+func (c *copyFinder) onSettled(v *update.Verified, included bool) {
+	if !included && !v.Complete() {
+		c.unseen = v.Record.Number + 1
+	}
+}
+
 // hasWaited reports whether it is late enough for a header. An outbox that an earlier run began anew may be a
 // copy, whose original still runs. That one disregards rounds that close within three periods of its start.
 func (c *copyFinder) hasWaited() bool { return c.clock.due(c.notBefore) }
@@ -86,7 +101,7 @@ func (c *copyFinder) namesCopy(p *peer) bool {
 // A round in which a lost outbox took part gets no second header.
 func (c *copyFinder) clears(p *peer, round uint64) bool {
 	report := *c.reports.of(p)
-	return report != nil && !report.Stalled && report.Next >= round-1 && report.Last.Round < round &&
+	return report != nil && !report.Stalled && report.Next >= max(round-1, c.unseen) && report.Last.Round < round &&
 		!c.reportsCopy(p) && !c.mayHaveForgotten(report, round)
 }
 

@@ -13,6 +13,7 @@ type settler struct {
 	*timing
 	clock    *clock
 	schedule *schedule
+	copies   *copyFinder
 	uploader *uploader
 }
 
@@ -22,7 +23,10 @@ func (s *settler) result(v *update.Verified) (res Result, settled bool) {
 	res = Result{Record: r, Digests: v.Digests, Why: s.whyMissing(r)}
 	res.Included = s.uploader.hasReceipt(r.Number) && r.Outcome == record.Published && r.Unrecovered == 0 &&
 		!slices.Contains(r.Convicted, s.uploader.uploadTo(r.Number).submissionID.Client)
-	return res, !s.uploader.mayHaveBuilt(r.Number) || res.Included || v.Complete()
+	if settled = res.Included || v.Complete() || !s.uploader.mayHaveBuilt(r.Number) && !s.copies.mayMiss(r.Number); settled {
+		s.copies.onSettled(v, res.Included)
+	}
+	return res, settled
 }
 
 // whyMissing says why a post that was sent in a round would not be in the round's record.

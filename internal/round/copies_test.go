@@ -1,0 +1,66 @@
+package round_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round/roundtest"
+	"github.com/lanternwall/lanternwall/internal/submission"
+)
+
+// following returns client 1's submission to the next round, from the folder that made p.
+func following(p testSubmission) testSubmission {
+	next := newSubmissionFor(fed.ID(), number+1, 1, 'n')
+	copy(next.Header.Salt[:len(submission.Name{})], new(p.Header.Hash())[:])
+	next.Redraw()
+	next.Header.Sign(roundtest.ClientKey(1))
+	return next
+}
+
+// announces forwards a submission, and reports whether the server then tells the log that it holds it.
+func (s *testServer) announces(p testSubmission) (announced bool) {
+	s.HandleForward(2, s.forward(p))
+	s.quiesce()
+	s.Do(func() {
+		announced = slices.ContainsFunc(s.Submitted, func(e ledger.Statement) bool {
+			holdings, _ := e.(ledger.Holdings)
+			return slices.Contains(holdings.Submissions, p.submissionID())
+		})
+	})
+	return announced
+}
+
+func TestTrapTwoCopiesOfAFolderAreNotHeldInTurn(t *testing.T) {
+	own, other := newSubmission(1, 'a'), newSubmission(1, 'b')
+	next, unnamed := following(own), newSubmissionFor(fed.ID(), number+1, 1, 'n')
+	for name, test := range map[string]struct {
+		before func(*testServer)
+		then   testSubmission
+		held   bool
+	}{
+		"its own was lost":          {func(*testServer) {}, next, true},
+		"its own is held":           {func(s *testServer) { s.announces(own) }, next, true},
+		"its own is admitted":       {func(s *testServer) { s.admit(own) }, next, true},
+		"its own comes late":        {func(s *testServer) { s.announces(next) }, own, true},
+		"the other's is held":       {func(s *testServer) { s.announces(other) }, next, false},
+		"the other's is admitted":   {func(s *testServer) { s.admit(other) }, next, false},
+		"the other's is closed in":  {func(s *testServer) { s.admit(other); s.close() }, next, false},
+		"the other's comes late":    {func(s *testServer) { s.announces(next) }, other, false},
+		"the other's is closed out": {func(s *testServer) { s.announces(other); s.close() }, next, true},
+		"it names no header":        {func(s *testServer) { s.announces(other); s.admit(other) }, unnamed, true},
+	} {
+		withServer(t, name, func(s *testServer) {
+			if test.before(s); s.announces(test.then) != test.held {
+				s.T.Errorf("held is %v", !test.held)
+			}
+		})
+	}
+	withServer(t, "five others have admitted it", func(s *testServer) {
+		s.announces(next)
+		s.admit(other)
+		if s.announces(other); s.holding(other) == nil {
+			s.T.Error("it does not take its part")
+		}
+	})
+}
