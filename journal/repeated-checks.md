@@ -41,7 +41,7 @@ The checks at 88cf2c3 and 39fd6f0 had only the first four of these rules.
 
 ## Leads that were not followed
 
-- Feeds between servers rely on TCP to notice a dead connection. Behind a proxy that answers for a dead peer, one round waited 63 s, and its server said `serving`.
+- Feeds between servers relied on TCP to notice a dead connection. That is now [bug 151](bug-151-dead-feed.md).
 - If a client sends two headers, a retried write of the loser might land after that of the admitted one. A restart would then have to repair those seeds.
 - Over 8,192 hostile members at one entry might overflow its queue to an honest peer. Beside two liars, that entry would then not vouch.
 - A fallen crowd halves a factored table, so an overfull round can follow.

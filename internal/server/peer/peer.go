@@ -75,6 +75,8 @@ type Links struct {
 	config   Config
 	acceptor *wire.Acceptor
 	peers    [federation.Size]peerState
+
+	pulseInterval, maxSilence time.Duration // the constants, except in tests
 }
 
 // A peerState is the connections, limits and queue for one peer.
@@ -126,7 +128,7 @@ type callConn struct {
 
 // New returns links that are not yet running.
 func New(config Config) (*Links, error) {
-	l := &Links{config: config}
+	l := &Links{config: config, pulseInterval: pulseInterval, maxSilence: maxSilence}
 	for i := range l.peers {
 		// An honest peer dials the log five times a second at most, and sends it 2,048 frames. One that
 		// has just started opens all its other connections at once, and may forward for every client.
@@ -202,7 +204,7 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 		if conn.Protocol() == wire.LogProtocol(l.config.EraID) {
 			l.config.ServeLog(from, conn.Hijack())
 		} else {
-			l.serve(ctx, from, l.config.Wrap(from, conn), handle)
+			l.serve(ctx, from, conn, handle)
 		}
 	})
 	senders.Wait()
@@ -211,7 +213,8 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 	}
 }
 
-func (l *Links) serve(ctx context.Context, from int, conn wire.Conn, handle Handler) {
+func (l *Links) serve(ctx context.Context, from int, bare wire.Conn, handle Handler) {
+	conn := l.config.Wrap(from, bare)
 	defer conn.Close()
 	p := &l.peers[from-1]
 	defer p.incoming.Add(-1)
@@ -224,8 +227,12 @@ func (l *Links) serve(ctx context.Context, from int, conn wire.Conn, handle Hand
 			if err = wait.Tokens(ctx, p.ackLimiter, 1); err == nil {
 				err = conn.Send(request)
 			}
-		} else if err == nil {
+		} else if _, isPushed := request.(*wire.Forward); isPushed {
 			err = handle(ctx, from, request, conn)
+		} else if err == nil {
+			stopPulses := l.startPulses(bare)
+			err = handle(ctx, from, request, conn)
+			stopPulses()
 		}
 		if err != nil {
 			return
@@ -235,7 +242,8 @@ func (l *Links) serve(ctx context.Context, from int, conn wire.Conn, handle Hand
 
 // dial connects to a peer, and only that peer can finish the handshake. A liar can give an
 // honest server's address as its own, where a new link of the log would replace our real one.
-func (l *Links) dial(ctx context.Context, to int, protocol wire.Protocol) (*wire.TLSConn, error) {
+// Unless patience is zero, the connection closes when a read has waited so long.
+func (l *Links) dial(ctx context.Context, to int, protocol wire.Protocol, patience time.Duration) (*wire.TLSConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	// No other handshake starts during the log's. A flooded port drops the oldest handshake of
@@ -255,6 +263,9 @@ func (l *Links) dial(ctx context.Context, to int, protocol wire.Protocol) (*wire
 		raw, err := (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
+		}
+		if patience > 0 {
+			raw = impatientSocket{raw, patience}
 		}
 		return l.config.Meter(raw), nil
 	}
@@ -277,7 +288,7 @@ func (l *Links) RunsOtherVersion(peer int) bool { return l.peers[peer-1].otherVe
 
 // DialLog opens a link of the log, which the peer passes to its [Config.ServeLog].
 func (l *Links) DialLog(ctx context.Context, to int) (net.Conn, error) {
-	conn, err := l.dial(ctx, to, wire.LogProtocol(l.config.EraID))
+	conn, err := l.dial(ctx, to, wire.LogProtocol(l.config.EraID), 0)
 	if err != nil {
 		return nil, err
 	}
@@ -285,7 +296,7 @@ func (l *Links) DialLog(ctx context.Context, to int) (net.Conn, error) {
 }
 
 // Call sends a request and passes each reply to handle, until the peer is
-// done, handle fails or ctx ends. No reply may be longer than limit bytes.
+// done, handle fails, the peer falls silent or ctx ends. No reply may be longer than limit bytes.
 func (l *Links) Call(
 	ctx context.Context, to int, request wire.Message, limit int, handle func(wire.Message) error,
 ) error {
@@ -298,9 +309,10 @@ func (l *Links) Call(
 		l.closeIdle(to) // the peer has restarted, so the other idle connections are dead too
 	default:
 	}
-	conn, err := l.dial(ctx, to, wire.PeerProtocol(l.config.Era))
+	conn, err := l.dial(ctx, to, wire.PeerProtocol(l.config.Era), l.maxSilence)
 	if err == nil {
-		_, err = l.call(ctx, to, callConn{l.config.Wrap(to, conn), time.Now()}, request, limit, handle)
+		replies := &pulseReader{conn, l.pulseInterval, time.Now()}
+		_, err = l.call(ctx, to, callConn{l.config.Wrap(to, replies), time.Now()}, request, limit, handle)
 	}
 	return err
 }

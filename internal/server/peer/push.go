@@ -148,7 +148,7 @@ func (l *Links) stream(ctx context.Context, to int) {
 			p.noteLoss()
 			continue
 		}
-		conn, err := l.dial(ctx, to, wire.PeerProtocol(l.config.Era))
+		conn, err := l.dial(ctx, to, wire.PeerProtocol(l.config.Era), 0)
 		p.unreachable.Store(err != nil)
 		if err != nil {
 			lastFailure = time.Now()
