@@ -20,6 +20,8 @@ A start looks beyond the index's end. It verifies each round that it finds there
 A round that a start cannot read keeps its bytes and its entry. The peer's copy goes into a file apart. If that copy lacks a text, the original is read again whenever a peer is asked for it, and at each start.
 An original is now overwritten only if this operator withholds one of its posts.
 
+The files in `apart/` of rounds that are still forgotten were erased. Now each stays until its round is fetched, and gives that copy its texts. It is erased sooner only if one of its posts is withheld.
+
 ## Cost
 
 A start without its index verifies every round before it serves. The search ends at the first round that is damaged too, and the rounds after that one are fetched again.
@@ -28,3 +30,4 @@ A start without its index verifies every round before it serves. The search ends
 
 `TestALostIndexCostsNoText` and `TestAReadErrorAtTheStartCostsNoText` fail without the fix.
 Three older tests expected a short index to lose rounds. Two now require that it loses none. `TestForgottenRoundsLeaveNoFileApart` also damages the round before, so that its round is still forgotten.
+That test also failed until its files gave their texts.

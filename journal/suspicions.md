@@ -41,7 +41,7 @@ The review of b1f8cdc suspected these by reading, and had no test for them.
 - A server says `serving` while it lacks texts. True, and meant: otherwise a liar could keep it out of that state. Since [bug 76](bug-76-last-copy.md), `status` says which peer not to rebuild.
 - A server says `serving` one round behind. True while it runs, when that round is on its way. After a start or a stall it needs every final round: see [bug 49](bug-49-serving-after-partition.md).
 - `roundCache` keeps a read error. That is [bug 68](bug-68-kept-failure.md).
-- A liar can slow the rebuilding of an archive. Still true by reading, and neither measured nor mended. It must keep sending true rounds to do so, so it costs only time.
+- A liar can slow the rebuilding of an archive. True by reading, and no bug: to end an honest peer's reply it must deliver the next true round first, each time that peer is asked. So the archive still grows by about a round for each round trip. That was not measured.
 
 ## The log
 

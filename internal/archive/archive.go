@@ -228,7 +228,7 @@ func (a *Archive) Append(r *record.Round) error {
 	}
 	a.appendMu.Lock()
 	defer a.appendMu.Unlock()
-	r, b, err := a.toKeep(r)
+	r, b, err := a.toKeep(a.withLeftoverTexts(r))
 	if err != nil {
 		return err
 	}
@@ -263,7 +263,9 @@ func (a *Archive) write(r *record.Round, b []byte) (err error) {
 	var framed []byte
 	if r.Complete() {
 		framed = spool.Salt(r.Number).Frame(nil, b)
-		err = errors.Join(durable.Remove(separatePath(a.dir, r.Number)), writeSynced(a.rounds, framed, a.roundsEnd))
+		if err = writeSynced(a.rounds, framed, a.roundsEnd); err == nil {
+			err = shred(separatePath(a.dir, r.Number))
+		}
 	} else {
 		err = errors.Join(a.writeSeparate(r.Number, b), a.rounds.Truncate(a.roundsEnd))
 	}

@@ -136,8 +136,9 @@ func (a *Archive) Withhold(list Withheld) (err error) {
 	}
 	slices.Sort(rounds)
 	for _, n := range slices.Compact(rounds) {
-		if n >= a.next {
-			break
+		if n >= a.next { // a forgotten round may have left a file
+			err = errors.Join(err, shred(separatePath(a.dir, n)))
+			continue
 		}
 		// A damaged round is not served, and the list applies to the copy that replaces it.
 		if failed := a.rewrite(n, nil); !errors.Is(failed, errCorrupt) {
@@ -297,8 +298,8 @@ func shred(path string) error {
 
 func allZero(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
 
-// findGaps looks through the separate files for gaps. It removes the files of rounds that
-// Open has forgotten, and of torn writes.
+// findGaps looks through the separate files for gaps. It removes those of torn writes. The file of
+// a round that Open has forgotten stays until that round is fetched.
 func (a *Archive) findGaps() error {
 	a.gaps = map[uint64]roundGaps{}
 	files, err := os.ReadDir(filepath.Join(a.dir, separateDir))
@@ -307,13 +308,24 @@ func (a *Archive) findGaps() error {
 	}
 	for _, file := range files {
 		path := filepath.Join(a.dir, separateDir, file.Name())
-		if n, parseErr := strconv.ParseUint(file.Name(), 10, 64); parseErr != nil || n >= max(a.next, a.unreadTo) {
+		if n, parseErr := strconv.ParseUint(file.Name(), 10, 64); parseErr != nil {
 			err = errors.Join(err, shred(path))
 		} else if r, readErr := a.readRound(n); readErr == nil && n < a.next { // otherwise it is wanted
 			a.recordGaps(r)
 		}
 	}
 	return err
+}
+
+// withLeftoverTexts returns r with the texts that it lacks, and that the separate file of a forgotten round has.
+func (a *Archive) withLeftoverTexts(r *record.Round) *record.Round {
+	framed, _ := os.ReadFile(separatePath(a.dir, r.Number))
+	b, _ := spool.Salt(r.Number).Cut(framed)
+	filled := *r
+	if leftover, err := record.ParseRound(b); err == nil {
+		filled.Fill(a.Federation(), leftover.Posts)
+	}
+	return &filled
 }
 
 func (a *Archive) readRound(n uint64) (*record.Round, error) {

@@ -166,20 +166,26 @@ func TestWhatChangesNothingWritesNothing(t *testing.T) {
 	}
 }
 
-// Rounds that Open forgets are fetched again, and must not meet their old selves.
+// Rounds that Open forgets are fetched again. Their separate files give them texts, and are then gone.
 func TestForgottenRoundsLeaveNoFileApart(t *testing.T) {
-	dir, log := t.TempDir(), postsLog(2)
+	dir, log := t.TempDir(), postsLog(4)
 	a := open(t, dir)
 	fill(t, a, log.Rounds)
-	check(t, a.Withhold(Withheld{{1, 2}: "why"}))
+	check(t, a.Withhold(Withheld{{1, 2}: "why", {2, 2}: "why", {3, 2}: "why"}))
 	os.Truncate(filepath.Join(dir, "index"), indexEntrySize)
-	flipAt(filepath.Join(dir, "rounds"), 20) // without round 0, round 1 cannot be kept
+	flipAt(filepath.Join(dir, "rounds"), 20) // without round 0, the others cannot be kept
 	if err := a.eraseOriginal(1); err == nil {
 		t.Error("it overwrote a place that it could not find")
 	}
-	open(t, dir)
+	a = open(t, dir)
+	if check(t, a.Withhold(Withheld{{3, 3}: "why"})); onDisk(dir, "worse 3") {
+		t.Error("a forgotten round keeps a text that is withheld")
+	}
+	fill(t, a, log.Rounds[:2])
+	check(t, a.Append(log.Without(log.Rounds[2], "", 3)))
+	wantRound(t, a, log.Rounds[2])
 	if len(must.Get(os.ReadDir(filepath.Join(dir, separateDir)))) > 0 {
-		t.Error("the file is left")
+		t.Error("a file is left")
 	}
 }
 
