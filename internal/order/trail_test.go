@@ -70,3 +70,17 @@ func TestATrailNamesNoBlockThatItLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestASnapshotThatNobodyServesIsNotTaken(t *testing.T) {
+	t.Parallel()
+	l := handMadeLog(t, 7, noFork)
+	catchUpFrom(l, handMadeLog(t, 22, noFork), all[:5], func(_ int, r request, honest []byte) ([]byte, error) {
+		if r.kind == snapshotRequest {
+			return nil, errNotStored
+		}
+		return honest, nil
+	})
+	if height := l.chain.head().height; height != 7 {
+		t.Errorf("the server is at block %d", height)
+	}
+}
