@@ -1,8 +1,10 @@
 package round
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/record"
@@ -26,6 +28,8 @@ const (
 	// maxFallen is how many rounds the rule may abort among any crowdMemory+1. So a crowd that has really
 	// shrunk gets rounds again, and members who come and go cannot keep the bulletin down.
 	maxFallen = 3
+
+	rereadInterval = 250 * time.Millisecond // of a damaged round
 )
 
 // counted reports whether a round had a crowd that was large enough to be opened.
@@ -92,9 +96,17 @@ func (r *Round) crowdHasFallen(ctx context.Context) (bool, error) {
 }
 
 // awaitSummary returns the outcome and the crowd of a round, from the ledger or else the archive.
-// It returns zeros if the archive is damaged there. This server may then begin an audit that the
-// others do not, but no tags are opened before five have audited.
-func (h *Host) awaitSummary(ctx context.Context, n uint64) (summary record.Summary, err error) {
+// If the archive is damaged there, it waits for the repair. A guess could make this server vote falsely.
+func (h *Host) awaitSummary(ctx context.Context, n uint64) (record.Summary, error) {
+	for {
+		summary, damaged, err := h.readSummary(ctx, n)
+		if !damaged || !h.Sleep(ctx, rereadInterval) {
+			return summary, cmp.Or(err, ctx.Err())
+		}
+	}
+}
+
+func (h *Host) readSummary(ctx context.Context, n uint64) (summary record.Summary, damaged bool, err error) {
 	err = h.Until(ctx, &h.hostChanged, func() bool {
 		for _, view := range h.ledgerRounds() {
 			if view.Number == n && view.Verdict != nil {
@@ -107,11 +119,12 @@ func (h *Host) awaitSummary(ctx context.Context, n uint64) (summary record.Summa
 			return false
 		}
 		h.Unlocked(func() {
-			if leaves, err := h.Archive.Leaves(n, 1); err == nil {
+			leaves, err := h.Archive.Leaves(n, 1)
+			if damaged = err != nil; !damaged {
 				summary, _ = record.Summarize(leaves[0])
 			}
 		})
 		return true
 	})
-	return summary, err
+	return summary, damaged, err
 }

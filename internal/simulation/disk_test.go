@@ -155,6 +155,9 @@ func (s fakeArchive) Bytes(n uint64) ([]byte, error) {
 }
 
 func (s fakeArchive) Leaves(from uint64, count int) (leaves [][]byte, _ error) {
+	if s.w.damagedLeaf != nil && s.w.damagedLeaf(s.number, from) {
+		return nil, errors.New("damaged")
+	}
 	for _, r := range s.disk.archive[from:][:count] {
 		leaves = append(leaves, r.Leaf(s.w.fed.Federation))
 	}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,20 +22,22 @@ type textFinder struct {
 	filled  func(*record.Record) // as in Config
 
 	searches []*search // oldest first
+	waiting  []*search // for a place among those
 	requests perLink[textRequests]
 }
 
 const (
-	maxSearches = 16
+	maxSearches, maxWaiting = 16, 20_000
 	// searchPasses is how many times every server is asked. The wait between passes doubles each time.
 	searchPasses = 5
 )
 
 // A search is for the texts of one round.
 type search struct {
-	record     *record.Record
-	withholder *peer   // the server whose copy lacked the texts
-	toAsk      []*peer // in this pass
+	round      uint64
+	record     *record.Record // nil if the search had to wait, until a reply comes
+	withholder *peer          // the server whose copy lacked the texts
+	toAsk      []*peer        // in this pass
 	passes     int
 	askAt      time.Time // when to ask one more server
 }
@@ -47,17 +50,22 @@ type textRequests struct {
 
 // onRecord starts a search, if a link has brought a record that lacks texts.
 func (t *textFinder) onRecord(sender *Link, r *record.Record) {
-	if !r.Complete() {
-		kept := t.searches[max(0, len(t.searches)+1-maxSearches):]
-		t.searches = append(kept, &search{record: r, withholder: sender.peer})
+	switch s := (&search{round: r.Number, withholder: sender.peer}); {
+	case r.Complete():
+	case len(t.searches) < maxSearches:
+		s.record, t.searches = r, append(t.searches, s)
+	default:
+		t.waiting = append(t.waiting[max(0, len(t.waiting)+1-maxWaiting):], s)
 	}
 }
 
 // advance asks one server after another, and does not wait long for any.
 func (t *textFinder) advance() {
 	t.searches = slices.DeleteFunc(t.searches, func(s *search) bool {
-		return s.record.Complete() || len(s.toAsk) == 0 && s.passes == searchPasses && t.clock.due(s.askAt)
+		return s.record != nil && s.record.Complete() || len(s.toAsk) == 0 && s.passes == searchPasses && t.clock.due(s.askAt)
 	})
+	free := min(maxSearches-len(t.searches), len(t.waiting))
+	t.searches, t.waiting = append(t.searches, t.waiting[:free]...), t.waiting[free:]
 	for _, s := range t.searches {
 		if !t.clock.due(s.askAt) {
 			continue
@@ -73,7 +81,7 @@ func (t *textFinder) advance() {
 		}
 		t.clock.due(s.askAt) // asks for a step then
 		requests := t.requests.of(t.servers.connect(p))
-		requests.unsent = append(requests.unsent, s.record.Number)
+		requests.unsent = append(requests.unsent, s.round)
 		requests.deadline = t.clock.after(t.period + 4*t.longTimeout)
 	}
 }
@@ -104,7 +112,7 @@ func (t *textFinder) onUpdate(l *Link, m *wire.Update) error {
 		return nil
 	}
 	requests.sent = slices.Delete(requests.sent, asked, asked+1)
-	i := slices.IndexFunc(t.searches, func(s *search) bool { return s.record.Number == m.Round })
+	i := slices.IndexFunc(t.searches, func(s *search) bool { return s.round == m.Round })
 	if i < 0 {
 		return nil
 	}
@@ -114,10 +122,13 @@ func (t *textFinder) onUpdate(l *Link, m *wire.Update) error {
 	}
 	t.servers.refund(l.peer, v.Brief.MaxPostBytes())
 	s := t.searches[i]
-	fuller := *s.record
-	if fuller.Fill(t.fed, v.Record.Posts) {
+	fuller := *cmp.Or(s.record, v.Record)
+	found := fuller.Fill(t.fed, v.Record.Posts) || fuller.Complete()
+	if found || s.record == nil {
 		s.record = &fuller
 		t.filled(s.record)
+	}
+	if found {
 		t.servers.demote(s.withholder) // or a liar could make the client fetch every round twice
 	}
 	if len(s.toAsk) > 0 {

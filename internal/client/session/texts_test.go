@@ -118,3 +118,30 @@ func TestALateAnswerAboutTextsIsNoFault(t *testing.T) {
 		t.Error("an answer after the search was over")
 	}
 }
+
+// A reader that has been away gets many rounds at once, each without its post.
+func TestNoSearchIsDroppedForLaterOnes(t *testing.T) {
+	const rounds = 3 * maxSearches
+	s, n, found := start(), new(textsNetwork), map[uint64]bool{}
+	s.servers.network, s.texts.filled = n, func(r *record.Record) { found[r.Number] = r.Complete() }
+	wholes := map[uint64]*wire.Update{}
+	for range rounds {
+		whole := s.publish(3 * period)
+		wholes[whole.Round] = whole
+		s.texts.onRecord(s.servers.peers[0].link, &s.log.Without(s.log.Rounds[whole.Round], "why", 1).Record)
+	}
+	for range rounds {
+		s.advance(time.Millisecond)
+		s.sendAllStatuses()
+		for _, l := range slices.Clone(n.asked) {
+			for _, round := range slices.Clone(s.texts.requests.of(l).sent) {
+				s.texts.onUpdate(l, wholes[round])
+			}
+		}
+	}
+	for round := range wholes {
+		if !found[round] {
+			t.Errorf("round %d keeps its notice", round)
+		}
+	}
+}
