@@ -57,9 +57,7 @@ func surge(t *testing.T, d outcome) {
 }
 
 func everyone(t *testing.T, d outcome) {
-	if aborted := d.report.Aborted; aborted[history.Overfull] > 2 || len(aborted) > min(aborted[history.Overfull], 1) {
-		t.Errorf("the aborted rounds are %v", aborted)
-	}
+	noAbort(t, d)
 	hasRoundOf(t, d, 10000)
 }
 

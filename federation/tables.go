@@ -28,6 +28,9 @@ const (
 	// PostsPerWidth times a factored table's width is its limit: the most posts
 	// that it is sure to carry.
 	PostsPerWidth = 3
+	// MaxFactoredMembers is how many members can have a number at once, if tables are factored. It is
+	// the widest table's limit, so that they cannot overfill it.
+	MaxFactoredMembers = PostsPerWidth * MaxWidth
 )
 
 // Validate returns an error unless t is one of the two kinds.
@@ -80,6 +83,10 @@ func (f *Federation) validateTables() error {
 // LeastWidth returns the narrowest factored table that f uses. Its limit is at
 // least three times the capacity.
 func (f *Federation) LeastWidth() int { return WidthFor(3 * f.Capacity) }
+
+// WidthForMembers returns the narrowest factored table with room for a post from each member, and
+// from a fiftieth more, who may enrol before the round closes.
+func WidthForMembers(members int) int { return WidthFor(members + members/50) }
 
 // WidthFor returns the narrowest factored table whose limit is at least posts,
 // or the widest if there is none.

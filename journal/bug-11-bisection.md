@@ -25,7 +25,7 @@ Whole tables needed more. Their fragments are in memory only, so after a power c
 They now open the ciphertext sum as a step of its own, and sync it before Audited. A server that lacks it fetches it by its hash.
 
 Liars cannot choose an overfull abort after they see the tags: five equal votes decide, and the table was fixed at the close.
-Colluding clients can still cause one beforehand. That is another bug, `overfill`.
+Colluding clients could still cause one beforehand. That was [bug 34](bug-34-overfill.md).
 
 ## Cost
 

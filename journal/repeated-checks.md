@@ -39,11 +39,11 @@ The checks at 88cf2c3 and 39fd6f0 had only the first four of these rules.
 - With two servers killed beside a liar, one round lacked 89 of 600 clients. Later runs lacked 78 and 139. That is what is left of thin rounds: under a quarter is missing, so the round is opened.
 - In a run with spam, a client reported a post as published in a round that no reader saw. It happened again, and a server's log had the round. The readers had stopped.
 
-## Leads that were not followed
+## Leads
 
 - Feeds between servers relied on TCP to notice a dead connection. That is now [bug 151](bug-151-dead-feed.md).
-- If a client sends two headers, a retried write of the loser might land after that of the admitted one. A restart would then have to repair those seeds.
-- Over 8,192 hostile members at one entry might overflow its queue to an honest peer. Beside two liars, that entry would then not vouch.
-- A fallen crowd halves a factored table, so an overfull round can follow.
+- A retried write of a client's losing header could land after that of the admitted one. That was [bug 141](bug-141-two-headers.md).
+- Over 8,192 hostile members at one entry can overflow its queue to an honest peer. That is [bug 143](bug-143-entry-burst.md), which is open.
+- A fallen crowd halved a factored table, so an overfull round could follow. That was mended with [bug 34](bug-34-overfill.md).
 - A post's ID has 64 bits. Someone with a seized key, who has seen one text in a voided round and again in the bulletin, could prove authorship in about 2⁶⁴ hashes.
-- Excluded members share the budget for old rounds that are not yet read, and might get honest readers disconnected.
+- Excluded members could get honest readers disconnected. That was [bug 142](bug-142-lapsed-budget.md).

@@ -131,7 +131,7 @@ func (o Outcome) Reason() string {
 	case TooFew:
 		return "too few took part to hide a source, or far fewer than usual, so nothing was opened"
 	case Overfull:
-		return "more posts arrived than the table could hold"
+		return "there was no room for all that arrived"
 	case GaveUp:
 		return "the servers did not reach a verdict in time"
 	case Stalled:

@@ -195,10 +195,11 @@ func (w *Workload) Periods(n int) time.Duration { return time.Duration(n) * w.Pe
 // Length is how long new posts are handed out.
 func (w *Workload) Length() time.Duration { return w.Periods(len(w.Posts)) }
 
-// FirstCapacity is the capacity in the first rounds' terms. A factored table's is rounded up.
+// FirstCapacity is the capacity in the terms of the run's first rounds. A factored table's is rounded
+// up, and has room for every client.
 func (w *Workload) FirstCapacity() int {
 	if w.Tables == federation.Factored {
-		return (&federation.Federation{Capacity: w.Capacity}).LeastWidth()
+		return max((&federation.Federation{Capacity: w.Capacity}).LeastWidth(), federation.WidthForMembers(w.TotalClients()))
 	}
 	return w.Capacity
 }

@@ -68,6 +68,29 @@ func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
 	}
 }
 
+// Only members who enrolled after the terms were made can outnumber the table's limit.
+func TestNothingIsOpenedWithoutRoomForEveryClient(t *testing.T) {
+	const limit = federation.PostsPerWidth * federation.MinWidth
+	for _, c := range []struct {
+		clients       uint32
+		fits, aborted bool
+	}{{limit, true, false}, {limit + 1, true, true}, {limit + 1, false, false}} {
+		f := idleTable()
+		admitted := []receipt.SubmissionID{{Client: receipt.Contributor(1)}, {Client: receipt.Contributor(2)}, {Client: receipt.Contributor(3)}}
+		for client := range c.clients {
+			admitted = append(admitted, receipt.SubmissionID{Client: client + 1})
+		}
+		f.Buckets, f.FitsMembers = [][]receipt.SubmissionID{admitted}, c.fits
+		ended, cancel := context.WithCancel(t.Context())
+		cancel() // so that the first wait of an audit fails
+		f.Locked(func() {
+			if v, _, err := f.Audit(ended); (err == nil && v.Outcome == record.Overfull) != c.aborted {
+				t.Errorf("%+v: %v, %v", c, v.Outcome, err)
+			}
+		})
+	}
+}
+
 func TestTheTextsWaitForThisServersProductShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, result := idleTable(), &record.Record{Verdict: record.Verdict{Outcome: record.Published, Count: 1}}

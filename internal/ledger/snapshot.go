@@ -14,8 +14,11 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// hasClockState is a flag in a snapshot's version. A ledger whose time was never in doubt keeps its bytes.
-const hasClockState = 0x80
+// The flags in a snapshot's version. A ledger that needs none keeps the bytes that older programs gave it.
+const (
+	hasClockState = 0x80
+	hasUpgrade    = 0x40
+)
 
 // Snapshot encodes the whole state (docs/protocol.md, "Snapshots").
 func (l *Ledger) Snapshot() []byte {
@@ -40,9 +43,12 @@ func (l *Ledger) serialize(c *coder.Coder) {
 	if l.clockState.inUse() {
 		v |= hasClockState
 	}
+	if l.Upgraded() {
+		v |= hasUpgrade
+	}
 	coder.Number(c, &v, 1)
-	withClock := v&hasClockState != 0
-	v &^= hasClockState
+	withClock, withUpgrade := v&hasClockState != 0, v&hasUpgrade != 0
+	v &^= hasClockState | hasUpgrade
 	if c.Reading() {
 		l.remembers = v == version+1
 	}
@@ -51,6 +57,10 @@ func (l *Ledger) serialize(c *coder.Coder) {
 	c.Time(&l.now)
 	if withClock {
 		l.clockState.serialize(c)
+	}
+	if withUpgrade {
+		c.Uint64(&l.upgradedFrom)
+		c.Require(l.Upgraded())
 	}
 	for n := 1; n <= federation.Size; n++ {
 		l.serializeServer(c, n)

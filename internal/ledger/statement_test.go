@@ -47,6 +47,8 @@ func vectorBlocks(fed *federationtest.Federation) [][]Signed {
 			from(Rejoin{[]federation.RejoinRequest{federation.NewRejoinRequest(fed.Federation, secretKey(1), federation.Ticket{})}}, 2)),
 		slices.Concat(from(Opened{3, [32]byte{4}}, 1, 2), from(VoidVote{3}, 2, 6)),
 		slices.Concat(from(Audited{4, [32]byte{5}}, five...), from(GiveUp{4}, five...), from(VoidVote{4}, 3)),
+		from(Upgrade{}, 6, 7),
+		from(Upgrade{}, 1, 2, 3),
 	}
 }
 

@@ -174,7 +174,7 @@ func (l *Ledger) setSnapshotHash() {
 // servers that stay. It has no sealing key, so every seed is dealt afresh.
 func (l *Ledger) NextEraSnapshot() []byte {
 	next := &Ledger{fed: l.fed, now: l.now, firstRound: l.succession.First, sizer: l.sizer, registry: l.registry}
-	next.lastCapacity = l.lastCapacity
+	next.lastCapacity, next.upgradedFrom = l.lastCapacity, l.upgradedFrom
 	for i, s := range l.servers {
 		if i+1 != l.succession.Seat {
 			next.servers[i].moves = s.moves

@@ -45,12 +45,20 @@ func (l *Ledger) nextTerms(r *round) record.Terms {
 	if r.verdict.Outcome == record.Opening {
 		t.Capacity = max(t.Capacity, l.lastCapacity)
 	}
+	if l.fitsMembers(round) {
+		t.Capacity = max(t.Capacity, federation.WidthForMembers(l.Clients()))
+	}
 	for i, s := range l.servers {
 		if round <= s.keyRound+maxKeyAge {
 			t.SealingKeys[i] = s.key
 		}
 	}
 	return t
+}
+
+// fitsMembers reports whether a round's table is sized for every member that has a number.
+func (l *Ledger) fitsMembers(round uint64) bool {
+	return l.factored() && l.Upgraded() && round >= l.upgradedFrom
 }
 
 // deadline keeps the cadence, unless that would leave the round less than a

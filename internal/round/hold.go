@@ -224,10 +224,27 @@ func (r *Round) announce() {
 
 // saveHeld writes the headers and seeds that are not on disk yet, one record each.
 func (r *Round) saveHeld(ctx context.Context, batch []*Holding) error {
-	batch = slices.DeleteFunc(slices.Clone(batch), func(h *Holding) bool { return r.saved[h.Header.Client] == h.hash })
+	// A client's last record must be that of the header that is held. So a write of a header that
+	// has been replaced must have ended, or never begin.
+	free := func() bool { return !slices.ContainsFunc(batch, r.savingAnother) }
+	if !free() && r.Until(ctx, &r.saveEnded, free) != nil { // with an ended ctx there is still one attempt
+		return ctx.Err()
+	}
+	batch = slices.DeleteFunc(slices.Clone(batch), func(h *Holding) bool {
+		return r.saved[h.Header.Client] == h.hash || !r.hasSeeds(h.submissionID())
+	})
 	if len(batch) == 0 {
 		return nil
 	}
+	for _, h := range batch {
+		r.saving[h.Header.Client] = h.hash
+	}
+	defer func() {
+		for _, h := range batch {
+			delete(r.saving, h.Header.Client)
+		}
+		r.saveEnded.Broadcast()
+	}()
 	var records [][]byte
 	r.Unlocked(func() {
 		for _, h := range batch {
@@ -241,6 +258,11 @@ func (r *Round) saveHeld(ctx context.Context, batch []*Holding) error {
 		r.saved[h.Header.Client] = h.hash
 	}
 	return nil
+}
+
+func (r *Round) savingAnother(h *Holding) bool {
+	hash, saving := r.saving[h.Header.Client]
+	return saving && hash != h.hash
 }
 
 // loadHeld reads back what saveHeld wrote. A later record of a client replaces an earlier one. An

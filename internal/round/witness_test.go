@@ -228,3 +228,25 @@ func TestTheFirstAuditIsSubmittedAfterEachBlockUntilItCounts(t *testing.T) {
 		want(3)
 	})
 }
+
+func TestTheUpgradeIsSubmittedAfterEachBlockUntilItCounts(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		submitted := func() (times int) {
+			s.quiesce()
+			s.Do(func() {
+				others := func(e ledger.Statement) bool { _, is := e.(ledger.Upgrade); return !is }
+				times, s.Submitted = len(slices.DeleteFunc(s.Submitted, others)), nil
+			})
+			return times
+		}
+		got := []int{min(submitted(), 1)}
+		s.Manager.Recheck()
+		got = append(got, submitted())
+		s.log(ledger.Upgrade{}, 1, 2)
+		got = append(got, submitted())
+		s.log(ledger.Upgrade{}, 1, 2, 3)
+		if got = append(got, submitted()); !slices.Equal(got, []int{1, 0, 1, 0}) {
+			t.Errorf("it was submitted %v times", got)
+		}
+	})
+}

@@ -291,8 +291,16 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 		fmt.Fprintf(w, "Tables are whole, and made for %d posts: %d when it is quiet, and at most %d.\n",
 			f.Capacity, f.QuietCapacity, f.Ceiling)
 	} else {
-		fmt.Fprintf(w, "Tables are factored, for a capacity of %d. They take a burst of %d posts, and grow with demand.\n",
+		fmt.Fprintf(w, "Tables are factored, for a capacity of %d. They take a burst of %d posts, and grow with the members.\n",
 			f.Capacity, federation.PostsPerWidth*f.LeastWidth())
+		invitations := 0
+		for _, n := range f.Newsrooms {
+			invitations += n.Quota
+		}
+		if invitations > federation.MaxFactoredMembers {
+			fmt.Fprintf(w, "The quotas add up to %d, but no table has room for more than %d members. While there are that many, nobody can join.\n",
+				invitations, federation.MaxFactoredMembers)
+		}
 	}
 	fmt.Fprint(w, "\nSERVER\tNAME\tCLIENTS\tPEERS\tBULLETIN\tVERSION\n")
 	for i, s := range f.Servers {

@@ -45,6 +45,9 @@ func TestAdvice(t *testing.T) {
 		{"All is well", 0, func(s *health.Status) { s.ListensAt, s.Announces, s.Connections = ":7500", "a.example:7401", 1 }},
 		{"All is well", 0, func(s *health.Status) { s.ListensAt, s.Announces = "[::]:7401", "a.example:7401" }},
 		{"Round 9 was aborted because too few", 1, func(s *health.Status) { s.CrowdTooSmall = true }},
+		{"All is well", 0, func(s *health.Status) { s.Enrolled = 100_000 }},
+		{"All is well", 0, func(s *health.Status) { s.Enrolled, s.MaxEnrolled = 98_303, 98_304 }},
+		{"no table has room for more than 98304", 1, func(s *health.Status) { s.Enrolled, s.MaxEnrolled = 98_304, 98_304 }},
 		{"Version: v1.1.0\n", 0, func(s *health.Status) { s.Build = "v1.1.0" }},
 		{"ok         v1.0.0\n", 0, func(s *health.Status) { s.Peers[0].Build = "v1.0.0" }},
 		{"ok         v1↵<U+001B>[2J x\n", 0, func(s *health.Status) { s.Peers[0].Build = "v1\n\x1b[2J\tx" }},
@@ -160,5 +163,16 @@ func TestAMoveOutranksThoseThatABackupForgot(t *testing.T) {
 	}
 	if slow := nextVersion(forgotten, now.AddDate(-1, 0, 0)); slow <= forgotten {
 		t.Errorf("with a slow clock, version %d came after %d", slow, forgotten)
+	}
+}
+
+func TestFoundersAreToldOfQuotasThatNoTableHasRoomFor(t *testing.T) {
+	for quota, want := range map[int]bool{federation.MaxFactoredMembers - 1: false, federation.MaxFactoredMembers: true} {
+		f := federationtest.New(federationtest.Options{Tables: federation.Factored}).Federation
+		f.Newsrooms = []federation.Newsroom{{Name: "Gazette", Quota: quota}, {Name: "Herald", Quota: 1}}
+		var out strings.Builder
+		if err := Describe(&out, f, nil); err != nil || strings.Contains(out.String(), "no table has room") != want {
+			t.Errorf("with a quota of %d: %v\n%s", quota, err, &out)
+		}
 	}
 }

@@ -82,6 +82,10 @@ func Assess(s *health.Status) Report {
 	if s.State == health.Serving && len(s.Newsrooms) == 0 {
 		r.advise("No newsroom can invite sources yet. Five operators must run `lanternwall vote quota CARD NUMBER`.")
 	}
+	if s.MaxEnrolled > 0 && s.Enrolled >= s.MaxEnrolled {
+		r.advise("The federation has %d members, and no table has room for more than %d. Nobody can join or rejoin until there are fewer. Tell the newsrooms, and found a second federation for the rest.",
+			s.Enrolled, s.MaxEnrolled)
+	}
 	if r.CrowdTooSmall {
 		r.advise("Round %d was aborted because too few took part, or far fewer than before. If this lasts and the clients can reach the servers, ask the newsrooms for more members.",
 			s.NextRound-1)

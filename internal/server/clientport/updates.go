@@ -61,7 +61,11 @@ func (u *updateSender) sendNext(ctx context.Context, s *session, f *update.Follo
 		slot.download.ReserveN(time.Now(), size)
 	}
 	if old {
-		release := u.unread.reserve(size, s.disconnect)
+		unread, limit := &u.unread, maxUnread
+		if !hasSlot {
+			unread, limit = &u.lapsed.unread, maxLapsedUnread
+		}
+		release := unread.reserve(size, limit, s.disconnect)
 		defer release()
 	}
 	return s.conn.Send(m)
@@ -77,6 +81,8 @@ type lapsedQueue struct {
 
 	// turn lets only one of them wait for the cache, so that together they delay the others as one client would.
 	turn sync.Mutex
+
+	unread unreadBudget // their own, so that they can get no other member disconnected
 }
 
 func (q *lapsedQueue) get(ctx context.Context, cache *roundCache, key ed25519.PublicKey, n uint64) (*update.Source, error) {
@@ -89,8 +95,8 @@ func (q *lapsedQueue) get(ctx context.Context, cache *roundCache, key ed25519.Pu
 	return cache.get(ctx, n)
 }
 
-// maxUnread is how many bytes of old rounds may be waiting for clients to read them.
-const maxUnread = 256 << 20
+// How many bytes of old rounds may be waiting to be read, by members in good standing and by the others.
+const maxUnread, maxLapsedUnread = 256 << 20, 64 << 20
 
 // An unreadBudget counts the old rounds that are being sent. Unlike a recent round, each
 // is a copy for one client, who can keep the copy in memory by not reading.
@@ -105,15 +111,15 @@ type unreadCopy struct {
 	disconnect func()
 }
 
-// reserve counts a copy until release is called. To stay within the budget it disconnects
+// reserve counts a copy until release is called. To stay within limit it disconnects
 // the client with the largest copy. So readers are dropped before a source, which needs
 // only digests to take part.
-func (u *unreadBudget) reserve(size int, disconnect func()) (release func()) {
+func (u *unreadBudget) reserve(size, limit int, disconnect func()) (release func()) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	own := &unreadCopy{size, disconnect}
 	u.copies, u.bytes = append(u.copies, own), u.bytes+size
-	for u.bytes > maxUnread {
+	for u.bytes > limit {
 		largest := slices.MaxFunc(u.copies, func(a, b *unreadCopy) int { return a.size - b.size })
 		largest.disconnect()
 		u.remove(largest)

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record/recordtest"
@@ -138,4 +139,34 @@ func TestAMemberInBadStandingIsSentOldRoundsSlowly(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A member that has been excluded can still ask for old rounds, and choose ones just smaller than a reader's.
+func TestMembersInBadStandingDisconnectNoOther(t *testing.T) {
+	slowtest.Mark(t)
+	u := senderWithOldRound(t, 50_000)
+	all, stop := context.WithCancel(t.Context())
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	defer stop()
+	var asking atomic.Int64
+	ask := func(s *session) context.Context {
+		ctx, disconnect := context.WithCancel(all)
+		taken := make(chan int)
+		s.conn, s.disconnect = stuckConn{ctx: ctx, taken: taken}, func() { asking.Add(-1); disconnect() }
+		asking.Add(1)
+		senders.Go(func() { u.sendNext(ctx, s, &update.Follower{Follow: wire.Follow{Detail: wire.Posts}}) })
+		<-taken
+		return ctx
+	}
+	reader := ask(&session{slot: &slot{clientState: newClientState()}})
+	for key := range byte(34) {
+		ask(&session{key: []byte{key}, lastStatus: &wire.Status{Standing: federation.Excluded}})
+	}
+	if reader.Err() != nil {
+		t.Error("excluded members have had a reader disconnected")
+	}
+	if asking.Load() > 9 {
+		t.Errorf("%d copies of 8 MB are held", asking.Load())
+	}
 }

@@ -72,8 +72,9 @@ type Status struct {
 
 	MissingTexts MissingTexts `json:"gaps,omitzero"`
 
-	Enrolled        int                     `json:"enrolled"` // members that have a number
-	Expired         int                     `json:"away"`     // members whose number has expired
+	Enrolled        int                     `json:"enrolled"`               // members that have a number
+	Expired         int                     `json:"away"`                   // members whose number has expired
+	MaxEnrolled     int                     `json:"max_enrolled,omitempty"` // that the widest table has room for, if tables are factored
 	Newsrooms       []Newsroom              `json:"newsrooms"`
 	NewsroomMotions []ledger.NewsroomMotion `json:"motions"`
 	Removals        []ledger.Removal        `json:"removals,omitempty"` // pending, with some votes

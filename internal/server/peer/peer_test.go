@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -118,6 +119,24 @@ func TestOnlyTheQuorumMakesQueuesLong(t *testing.T) {
 	}
 	if queued := fill(2, 3, 4, 5, 6, federation.Size); queued != maxQueue {
 		t.Errorf("only %d messages of a burst were kept", queued)
+	}
+}
+
+// Every member of a large federation may upload at one entry at once. Servers 6 and 7 lie, and read at
+// once. The entry needs all four honest peers, and does not vouch if it has lost a forward to any.
+func TestABurstOfMembersLosesNoForwardToAnHonestPeer(t *testing.T) {
+	knownbug.Mark(t, "entry-burst")
+	l := links(t, 1, "")
+	for member := range 20_000 {
+		for to := 2; to <= 5; to++ {
+			l.Push(to, nil)
+			if member%to == 0 { // server 2's link keeps up with half of the burst, and server 5's with a fifth
+				<-l.peers[to-1].queue
+			}
+		}
+	}
+	if lost := l.LostTo(time.Hour); lost > 0 {
+		t.Errorf("forwards to %d honest peers were dropped", lost)
 	}
 }
 

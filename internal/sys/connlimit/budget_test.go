@@ -120,3 +120,26 @@ func TestPendingConnectionsEarnNoRoomForGarbage(t *testing.T) {
 		wants("later", 150, 150)
 	})
 }
+
+// The target is scaled down from a server's, whose rounds have gigabytes in use.
+func TestGarbageKeepsTheHeapWithinItsTarget(t *testing.T) {
+	t.Setenv("GOGC", "")
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	const target = 500 << 20
+	synctest.Test(t, func(t *testing.T) {
+		go tuneGC(t.Context(), 150, target)
+		var inUse [][]byte
+		for _, c := range []struct{ more, leastGoal, mostGoal uint64 }{
+			{100 << 20, 250 << 20, target}, {200 << 20, target * 9 / 10, target * 51 / 50}, {300 << 20, 720 << 20, 800 << 20},
+		} {
+			inUse = append(inUse, make([]byte, c.more))
+			runtime.GC()
+			time.Sleep(time.Second)
+			goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+			if metrics.Read(goal); goal[0].Value.Uint64() < c.leastGoal || goal[0].Value.Uint64() > c.mostGoal {
+				t.Errorf("with %d MB more in use, the heap may grow to %d MB", c.more>>20, goal[0].Value.Uint64()>>20)
+			}
+		}
+		runtime.KeepAlive(inUse)
+	})
+}
