@@ -40,7 +40,7 @@ func (w *testCluster) awaitRound(n int) record.Verdict {
 }
 
 // The clients of server 1 miss round 4, and demote it. From then on only two servers are faulty.
-// A member makes an offer to server 1 in round 6, and not in round 7.
+// A member makes an offer to server 1 in rounds 5 and 6, and not in round 7.
 func TestAMemberCannotAbortARoundAtAServerWithoutClients(t *testing.T) {
 	slowtest.Mark(t)
 	knownbug.Mark(t, "lone-member")
@@ -53,9 +53,19 @@ func TestAMemberCannotAbortARoundAtAServerWithoutClients(t *testing.T) {
 				its = append(its, c.number)
 			}
 		}
-		w.censor(period*11/10, func(client uint32) bool { return slices.Contains(its, client) })
-		w.awaitRound(4)
-		w.edits = nil
+		w.drops = func(_, _ int, m wire.Message) bool {
+			forward, ok := m.(*wire.Forward)
+			return ok && slices.Contains(its, must.Get(submission.ParseHeader(forward.Header)).Client)
+		}
+		w.require(w.awaitRound(4).Participants == 130-len(its), "the script has not kept %d clients out", len(its))
+		w.drops = nil
+		offer := func(round uint64) {
+			terms := w.rounds[round].Terms
+			sender, table := submission.Sender{Federation: w.fed.ID(), Key: member.key}, encoder.For(w.fed.Federation, round, terms)
+			sub := must.Get(sender.Build(round, member.number, table, terms.SealingKeys, new(record.Padded)))
+			member.dial(empty).Send(&wire.Offer{Header: sub.Header.Bytes()})
+		}
+		offer(5)
 		w.awaitRound(5)
 		w.drops = func(from, _ int, m wire.Message) bool { _, vouch := m.(*wire.Vouch); return vouch && from >= 6 }
 		w.edits = func(r *serverRun, statement ledger.Statement) (withheld bool) {
@@ -65,10 +75,7 @@ func TestAMemberCannotAbortARoundAtAServerWithoutClients(t *testing.T) {
 			}
 			return ok && r.number >= 6
 		}
-		terms := w.rounds[6].Terms
-		sender, table := submission.Sender{Federation: w.fed.ID(), Key: member.key}, encoder.For(w.fed.Federation, 6, terms)
-		sub := must.Get(sender.Build(6, member.number, table, terms.SealingKeys, new(record.Padded)))
-		member.dial(empty).Send(&wire.Offer{Header: sub.Header.Bytes()})
+		offer(6)
 		v := w.awaitRound(7)
 		w.require(v.Outcome == record.Published, "progress: round 7 is %v", v.Outcome)
 	})
