@@ -1,0 +1,54 @@
+# Members could overfill a factored table, and narrow down a sender
+
+## How it showed
+
+The review of b1f8cdc found it. About 6,200 colluders overfilled the narrowest table, took their own tags out of it, and counted the honest posts.
+The post came back two rounds later, and ordinary dropouts shortened the list of suspects. With 26,000 colluders among 2,000 honest members, 136 suspects of 1,800 were left.
+
+## Cause
+
+The table's width followed the posts of earlier rounds. It halved after quiet rounds, and after a round with too few participants.
+
+## Fix
+
+[Three rules](../docs/factored-tables.md#room-for-every-member):
+
+1. The terms have room for a post from every member that has a number, and from a fiftieth more. No outcome narrows the table below that.
+2. A round that admits more clients than its table's limit aborts unopened. Only members who enrolled after its terms can cause that.
+3. At most 98,304 members have a number at once. The founders are told if their quotas add up to more, and `status` says when the federation is full.
+
+We could have kept late members out of a full round instead. But that round would be published without people who tried.
+A warning alone, above 98,304 members, would have left the review's worst case open. There 103,000 colluders named the sender.
+
+An upgraded server replays older blocks. So the rules begin with the first block that has [the new statement Upgrade](../docs/protocol.md#newer-rules) from three servers.
+The second rule also spares the rounds that had their terms by then. Some servers may have voted on those under the older program, and the others must vote alike.
+
+## Cost
+
+Nothing up to 6,024 members. These drills had all seven servers and the clients on three cores, with a period of 15 s. Each was run once.
+
+| width | clients, and dropouts | a client sends, each round | a server takes in |
+| --- | --- | --- | --- |
+| 2,048 | 2,000, a tenth | 3.2 KB | 10 MB |
+| 4,096, as at 10,000 members | 2,000, a tenth | 4.2 KB | 13 MB |
+| 32,768, as at 50,000 members | 500, none | 17.8 KB | 24 MB |
+| 32,768 | 2,000, a tenth | **84 KB** | 69 MB |
+
+The widest table's claim is 15,360 bytes longer than the narrowest's. In the last run the three cores were too few, and rounds took 5 s to publish.
+Clients seem to have offered their headers to several servers. Every promise held, but servers that are short of CPU cost their clients far more with a wide table.
+
+`BenchmarkWorstRound` has one server's arithmetic for 50,000 clients at the widest table. That is 25 s of CPU with 1,400 posts, and 44 s if all post.
+Of those, 23 s and 42 s come after the close. [Bug 140](bug-140-memory.md) has the memory. No whole federation of 50,000 was run for these figures.
+
+- A wider table has an earlier cut-off, so a post takes longer to appear.
+- A rush of enrolments past a width's limit aborts up to two rounds, whatever was posted. In a drill, 6,500 clients enrolled at once and rounds 2 and 3 aborted. All 6,500 then posted in one round.
+- A federation of 100,000 no longer fits. One that already has more than 98,304 members keeps them, and can still be overfilled until enough expire.
+- The two rounds that are open at an upgrade keep the old rule.
+- A new statement, and eight more bytes in a snapshot.
+
+## Test
+
+- `TestColludersCannotNarrowASenderByOverfilling` has lost its mark. Its members now have numbers, and as many of its colluders enrol as the ledger lets in.
+- `TestNoOutcomeNarrowsATableBelowItsMembers`, `TestNothingIsOpenedWithoutRoomForEveryClient` and `TestNoMoreMembersThanTheWidestTableHasRoomFor` have the three rules.
+- `TestAnOlderProgramsBlocksKeepTheirRules` has the upgrade.
+- The drill `everyone` allowed two aborted rounds, and now allows none.
