@@ -72,11 +72,15 @@ func (c *Client) applyMove(m *wire.Moved) error {
 }
 
 // dialServer connects to a server at its newest address. At most limit bytes are read from it.
+// For spare, see [wire.DialSpare].
 func (c *Client) dialServer(
-	ctx context.Context, dial wire.DialFunc, key ed25519.PrivateKey, server int, limit int64,
+	ctx context.Context, dial wire.DialFunc, key ed25519.PrivateKey, server int, limit int64, spare bool,
 ) (wire.Conn, error) {
-	address := c.address(server)
-	conn, err := wire.Dial(ctx, wire.LimitReads(dial, limit), address, key, c.fed.Server(server).Identity)
+	address, connect := c.address(server), wire.Dial
+	if spare {
+		connect = wire.DialSpare
+	}
+	conn, err := connect(ctx, wire.LimitReads(dial, limit), address, key, c.fed.Server(server).Identity)
 	fetchEra := func() { c.fetchEra(ctx, dial, address) }
 	if errors.Is(err, wire.ErrWrongKey) {
 		fetchEra() // another server may have taken the seat
@@ -160,7 +164,7 @@ func (n *network) checkForMoves() {
 			ctx, cancel := context.WithTimeout(n.ctx, moveCheckTimeout)
 			defer cancel()
 			_, key, _ := ed25519.GenerateKey(nil) // it never fails
-			if conn, err := n.dialServer(ctx, dial, key, server, maxHandshakeBytes); err == nil {
+			if conn, err := n.dialServer(ctx, dial, key, server, maxHandshakeBytes, false); err == nil {
 				context.AfterFunc(ctx, func() { conn.Close() })
 				conn.Receive(wire.MaxControlMessage)
 			}

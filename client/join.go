@@ -321,7 +321,7 @@ func countAgreeing(results map[int]enrolResult, with enrolResult) (servers int) 
 
 // enrolAt returns what one server says.
 func (c *Client) enrolAt(ctx context.Context, server int) enrolResult {
-	conn, err := c.dialServer(ctx, c.dial, c.id.Key, server, maxHandshakeBytes)
+	conn, err := c.dialServer(ctx, c.dial, c.id.Key, server, maxHandshakeBytes, false)
 	if errors.Is(err, wire.ErrOtherVersion) {
 		return enrolResult{err: ErrOtherVersion}
 	} else if err != nil {

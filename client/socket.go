@@ -47,7 +47,7 @@ func (n *network) Dial(l *session.Link, server int) session.Socket {
 		}
 	}
 	n.goroutines.Go(func() {
-		conn, err := n.connect(ctx, k, server)
+		conn, err := n.connect(ctx, k, server, l.IsSpare())
 		if err != nil {
 			k.deliver(nil, err)
 			return
@@ -62,12 +62,12 @@ func (n *network) Dial(l *session.Link, server int) session.Socket {
 	return k
 }
 
-func (n *network) connect(ctx context.Context, k *socket, server int) (wire.Conn, error) {
+func (n *network) connect(ctx context.Context, k *socket, server int, spare bool) (wire.Conn, error) {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := n.dial(ctx, network, address)
 		return &meteredConn{Conn: conn, client: n.Client, socket: k}, err
 	}
-	conn, err := n.dialServer(ctx, dial, n.id.Key, server, math.MaxInt64) // the session keeps count, through the meter
+	conn, err := n.dialServer(ctx, dial, n.id.Key, server, math.MaxInt64, spare) // the session keeps count, through the meter
 	if err == nil && n.hooks.Conn != nil {
 		conn = n.hooks.Conn(server, n.id.Key, conn)
 	}

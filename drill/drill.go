@@ -15,7 +15,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -61,7 +60,7 @@ func Local(
 		return nil, err
 	}
 	defer release()
-	setup := run.Setup{Addresses: addresses, Builds: builds, SlowLog: runtime.NumCPU() < 4}
+	setup := run.Setup{Addresses: addresses, Builds: builds}
 	if err := run.Prepare(dir, w, setup); err != nil {
 		return nil, err
 	}

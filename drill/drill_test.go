@@ -65,17 +65,24 @@ func play(t *testing.T, folder, name string, ofFactored, ofWhole expectation) {
 }
 
 func playOne(t *testing.T, name, path string, tables federation.Tables, more expectation) {
-	out := wanted(t, name)
+	wanted(t, name)
 	w, err := workload.Load(path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	w.Tables = tables
+	playWith(t, name, w, builds(t, w), more)
+}
+
+// playWith plays a workload. For builds, see [drill.Local].
+func playWith(t *testing.T, name string, w *workload.Workload, builds []string, more expectation) {
+	out := wanted(t, name)
 	var result *report.Report
+	var err error
 	if os.Getenv("LANTERNWALL_DRILLS_AGAIN") != "" {
 		result, err = drill.Merge(w, out, filepath.Join(out, "parts"))
 	} else {
-		result, err = drill.Local(t.Context(), w, localnettest.Binary(t, "lanternwall-drill"), builds(t, w), out, t.Output())
+		result, err = drill.Local(t.Context(), w, localnettest.Binary(t, "lanternwall-drill"), builds, out, t.Output())
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -10,8 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 )
 
-func keptOut(t *testing.T)  { knownbug.MarkShown(t, "short-period") }
-func collapse(t *testing.T) { knownbug.MarkShown(t, "collapse") }
+func keptOut(t *testing.T) { knownbug.MarkShown(t, "short-period") }
 
 // A mark says that a known bug breaks one rule of the checker in one drill. A drill runs in real
 // time, so the bug may show only now and then. Every other rule stays in force.
@@ -34,17 +33,6 @@ var marks = map[string]mark{
 	"sleeper":       {"nobody_shut_out", keptOut},
 	"crashes":       {"nobody_shut_out", keptOut},
 	"crashes-whole": {"nobody_shut_out", keptOut},
-
-	// Thousands of clients share the cores with the servers, or the drill runs beside the other tests.
-	"surge":          {"nobody_shut_out", collapse},
-	"everyone":       {"nobody_shut_out", collapse},
-	"bench":          {"nobody_shut_out", collapse},
-	"overfull":       {"nobody_shut_out", collapse},
-	"overfull-whole": {"nobody_shut_out", collapse},
-	"quiet":          {"nobody_shut_out", collapse},
-	"quiet-whole":    {"nobody_shut_out", collapse},
-	"smoke":          {"nobody_shut_out", collapse},
-	"smoke-whole":    {"nobody_shut_out", collapse},
 }
 
 // judge fails a drill for each violation, unless the drill has a mark for that rule.

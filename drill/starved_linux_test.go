@@ -1,25 +1,60 @@
 package drill_test
 
 import (
+	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/drill/workload"
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
-// Each server has 1.5 times the CPU of a steady round, and all seven are killed for a second.
-// It needs eight free cores and Python, and takes about five minutes.
-func TestStarved(t *testing.T) {
-	out := filepath.Join(wanted(t, "starved"), "run")
-	knownbug.MarkSometimes(t, "collapse")
-	cmd := exec.Command("python3", "benchmarks/starve.py", localnettest.Binary(t, "lanternwall-drill"),
-		"workloads/load/starve-restart.json", out, "2:1.5x")
-	cmd.Env = append(os.Environ(), "SERVER_PROCS=1")
-	if output, err := cmd.CombinedOutput(); err != nil {
-		notes, _ := os.ReadFile(filepath.Join(out, "notes"))
-		t.Errorf("%v\n%s%s", err, output, notes)
+// In starved, a server runs on all the cores for part of the time. In the other two it has one thread
+// of Go code, as on a small machine, and so its work queues.
+func TestOverload(t *testing.T) {
+	t.Run("starved", func(t *testing.T) {
+		playOne(t, "starved", "workloads/standard/starved.json", federation.Factored, heldToLimits)
+	})
+	for _, name := range []string{"starve", "starve-restart"} {
+		t.Run(name, func(t *testing.T) {
+			wanted(t, name)
+			server := filepath.Join(t.TempDir(), "server")
+			script := fmt.Sprintf("#!/bin/sh\nGOMAXPROCS=1 exec '%s' \"$@\"\n", localnettest.Binary(t, "lanternwall-drill"))
+			if err := os.WriteFile(server, []byte(script), 0o700); err != nil {
+				t.Fatal(err)
+			}
+			w := must.Get(workload.Load(filepath.Join("workloads", "tests", name+".json")))
+			playWith(t, name, w, []string{server, server}, heldToLimits)
+		})
+	}
+}
+
+// heldToLimits makes sure, by the kernel's figures, that no process had much more than the workload allows.
+func heldToLimits(t *testing.T, d outcome) {
+	cores := func(from, to float64) (servers, clients float64) {
+		for _, m := range d.measurements {
+			switch at := m.T - d.history.Start.T; {
+			case at < from+1 || at >= to+1: // a sample is of the moments before it
+			case m.Server != nil:
+				servers += m.Server.CPU / (to - from)
+			case m.Swarm != nil:
+				clients += m.Swarm.CPU / (to - from)
+			}
+		}
+		return servers, clients
+	}
+	first, _ := d.workload.CPUSpan(0)
+	steadyServers, steadyClients := cores(0, first.Seconds())
+	for i, limits := range d.workload.CPU {
+		on, off := d.workload.CPUSpan(i)
+		servers, clients := cores(on.Seconds(), off.Seconds()-1.5)
+		servers, clients = servers/steadyServers, clients/steadyClients
+		t.Logf("%+v: the servers used %.2f times their steady CPU, and the clients %.2f", limits, servers, clients)
+		if limits.Servers > 0 && servers > 1.3*limits.Servers || limits.Clients > 0 && clients > 1.3*limits.Clients {
+			t.Error("that is over the limit")
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -56,6 +57,11 @@ func Watch(ctx context.Context, r *run.Run, recorder *history.Recorder, progress
 	recorder.Event(history.Event{
 		Event: history.Start, T: history.Seconds(start), Round: first, Tables: string(r.Workload.Tables),
 	})
+	for i, c := range r.Workload.CPU {
+		if on, _ := r.Workload.CPUSpan(i); wait.SleepUntil(ctx, start.Add(on)) {
+			recorder.Event(history.Event{Event: history.CPU, ServerCPU: c.Servers, ClientCPU: c.Clients})
+		}
+	}
 	select {
 	case <-w.timeline.Ended:
 	case <-ctx.Done():
@@ -95,6 +101,7 @@ func (w *watcher) caughtUp(last uint64, start time.Time) bool {
 
 func (w *watcher) read(ctx context.Context, server int) {
 	var terms [2]record.Terms // of the next even and the next odd round
+	var lastKeys [federation.Size][]byte
 	reader := bulletin.NewReader(w.Federation, w.Federation.Server(server).URL)
 	// The reader stays with the seat, wherever its holder is.
 	reader.Transport = rewritingTransport(func(req *http.Request) {
@@ -113,7 +120,9 @@ func (w *watcher) read(ctx context.Context, server int) {
 			return
 		}
 		e := roundEvent(reader.Federation(), round, terms[round.Number%2])
-		e.Server, terms[round.Number%2] = server, round.Next
+		keys := terms[round.Number%2].SealingKeys
+		e.NewKeys = !slices.EqualFunc(keys[:], lastKeys[:], bytes.Equal)
+		e.Server, terms[round.Number%2], lastKeys = server, round.Next, keys
 		w.recorder.Event(e)
 		w.mu.Lock()
 		w.next[server-1]++

@@ -281,6 +281,8 @@ Bitmaps for holdings were the next idea, and [lost](uploading.md#a-later-cut-off
 
 ## Overload
 
+This was [mended later](bug-26-collapse.md), and `slow_log` was removed.
+
 Some runs collapsed, and did not recover. One had 10,000 clients and all seven servers on one 8-core machine. The other had 50,000 clients at a
 period of 6 s, with the clients' machines at 97% of their CPU. A client that waits too long turns to another server, and each handshake costs
 more than the submission did. We paced enrolments, which had done the same to the log. Handshakes are not paced, and should be.

@@ -6,8 +6,8 @@ an attacker can see, so each needs a hostile review before any code.
 
 An earlier version of this page asked for smaller uploads, and for cells that colluders cannot choose. [Factored tables](factored-tables.md) gave both.
 
-Three things come before any new feature: an outside review, legal advice on [a patent](factored-tables.md), and mending
-[the collapse of a federation that is short of CPU](../docs/threat-model.md#limits-of-progress). Our [report to CometBFT](cometbft-report.md) is also still unsent.
+Two things come before any new feature: an outside review, and legal advice on [a patent](factored-tables.md).
+Our [report to CometBFT](cometbft-report.md) is also still unsent.
 
 ## Replies to a source
 

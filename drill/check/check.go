@@ -112,6 +112,7 @@ func History(w *workload.Workload, events []history.Event, measurements []histor
 	if index.Start == nil || index.End == nil {
 		return []string{Drill + ": the history has no start or no end (all_was_played)"}
 	}
+	index.Faults = append(index.Faults, overloads(w, index)...)
 	c := newChecker(w, index, measurements)
 	for _, c.rule = range rules {
 		c.found = map[string]int{}

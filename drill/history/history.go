@@ -18,6 +18,7 @@ const (
 	Round     = "round"
 	Attack    = "attack"
 	Fault     = "fault"
+	CPU       = "cpu"
 	End       = "end"
 )
 
@@ -59,11 +60,32 @@ type Event struct {
 	Deadline     float64  `json:"deadline"` // this and the next two are the round's own terms
 	Capacity     int      `json:"capacity"`
 	Chance       float64  `json:"chance"`
+	NewKeys      bool     `json:"new_keys"` // its terms name other sealing keys than the round before
 
 	Kind     string   `json:"kind"`
 	Texts    []string `json:"texts"`
 	Admitted bool     `json:"admitted"` // the attacker got five receipts
 	State    string   `json:"state"`
+
+	// The limits of a CPU event, or zero for none. In JSON they are "servers" and "clients".
+	ServerCPU float64 `json:"-"`
+	ClientCPU float64 `json:"clients"`
+}
+
+// UnmarshalJSON reads "servers" as a number in a CPU event, and as a list in any other.
+func (e *Event) UnmarshalJSON(text []byte) error {
+	type plain Event
+	object := struct {
+		*plain
+		Servers json.RawMessage `json:"servers"`
+	}{plain: (*plain)(e)}
+	if err := json.Unmarshal(text, &object); err != nil || object.Servers == nil {
+		return err
+	}
+	if e.Event == CPU {
+		return json.Unmarshal(object.Servers, &e.ServerCPU)
+	}
+	return json.Unmarshal(object.Servers, &e.Servers)
 }
 
 // MarshalJSON writes every field of the event's kind, zero or not, and no other.
@@ -84,7 +106,7 @@ func (e Event) MarshalJSON() ([]byte, error) {
 		fields = append(fields, "client", e.Client, "post", e.Post, "round", e.Round, "why", e.Why)
 	case Round:
 		fields = append(fields, "server", e.Server, "round", e.Round, "status", e.Status, "why", e.Why,
-			"closed", e.Closed, "deadline", e.Deadline, "capacity", e.Capacity, "chance", e.Chance,
+			"closed", e.Closed, "deadline", e.Deadline, "capacity", e.Capacity, "chance", e.Chance, "new_keys", e.NewKeys,
 			"participants", e.Participants, "count", e.Count, "unrecovered", e.Unrecovered,
 			"excluded", list(e.Excluded), "signers", list(e.Signers), "digest", e.Digest, "posts", list(e.Posts))
 	case Attack:
@@ -92,6 +114,8 @@ func (e Event) MarshalJSON() ([]byte, error) {
 			"texts", list(e.Texts))
 	case Fault:
 		fields = append(fields, "servers", list(e.Servers), "kind", e.Kind, "state", e.State)
+	case CPU:
+		fields = append(fields, "servers", limit(e.ServerCPU), "clients", limit(e.ClientCPU))
 	}
 	var object []byte
 	for i, field := range fields {
@@ -103,6 +127,14 @@ func (e Event) MarshalJSON() ([]byte, error) {
 	}
 	object[0] = '{'
 	return append(object, '}'), nil
+}
+
+// limit makes no limit appear as null and not as 0.
+func limit(multiple float64) any {
+	if multiple == 0 {
+		return nil
+	}
+	return multiple
 }
 
 // list makes an empty list appear as [] and not as null.

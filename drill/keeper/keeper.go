@@ -17,8 +17,10 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/quota"
 	"github.com/lanternwall/lanternwall/drill/relay"
 	"github.com/lanternwall/lanternwall/drill/run"
+	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
@@ -28,13 +30,16 @@ import (
 const restartAfter = time.Second
 
 // A keeper's fields belong to the goroutine of Run, except for the processes, which the sampler
-// also reads.
+// and the quota also use.
 type keeper struct {
 	*run.Run
 	number   int
 	recorder *history.Recorder
 	process  localnet.Process
 	newcomer localnet.Process // the server's replacement, if the workload has one
+
+	stopMu sync.Mutex // so that the quota never resumes a server that a fault has paused
+	paused bool       // guarded by stopMu
 
 	clients, peers relay.Gate
 	active         []string  // the kind of each active fault, so a kind may repeat
@@ -69,6 +74,7 @@ func Run(ctx context.Context, r *run.Run, n int, program, log string, recorder *
 		return err
 	}
 	timeline := r.Timeline(ctx)
+	sampling.Go(func() { quota.Enforce(ctx, r, timeline, &k.process, workload.CPU.OfServers, k.starve) })
 	for _, replacement := range r.Workload.Replacements {
 		go k.vote(ctx, timeline, replacement)
 	}
@@ -175,7 +181,22 @@ func (k *keeper) applyFaults() error {
 	if len(k.Workload.FaultsOf(k.number, "full-disk", "pause")) == 0 {
 		return nil
 	}
-	return errors.Join(fillDisk(&k.process, k.hasFault("full-disk")), pause(&k.process, k.hasFault("pause")))
+	return errors.Join(fillDisk(&k.process, k.hasFault("full-disk")), k.pause(k.hasFault("pause")))
+}
+
+// pause stops the server until further notice, or resumes it.
+func (k *keeper) pause(paused bool) error {
+	k.stopMu.Lock()
+	defer k.stopMu.Unlock()
+	k.paused = paused
+	return pause(&k.process, paused)
+}
+
+// starve stops the server while it is over its quota.
+func (k *keeper) starve(over bool) {
+	k.stopMu.Lock()
+	defer k.stopMu.Unlock()
+	quota.Stop(&k.process, over || k.paused)
 }
 
 type action struct {
@@ -246,8 +267,8 @@ func (k *keeper) endFault(kind string) error {
 // copyDisk copies the data folder as it is at one instant, as a snapshot of a
 // disk would. For that the server is stopped while the copy takes.
 func (k *keeper) copyDisk(to string) error {
-	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(k.dataDir(), 0o700), pause(&k.process, true)); err != nil {
+	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(k.dataDir(), 0o700), k.pause(true)); err != nil {
 		return err
 	}
-	return errors.Join(os.CopyFS(to, os.DirFS(k.dataDir())), pause(&k.process, k.hasFault("pause")))
+	return errors.Join(os.CopyFS(to, os.DirFS(k.dataDir())), k.pause(k.hasFault("pause")))
 }

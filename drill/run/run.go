@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/drill/workload"
@@ -29,10 +30,6 @@ const (
 
 // A Setup is what a run needs beside its workload.
 type Setup struct {
-	// SlowLog gives every server the setting slow_log, which homedir.Settings explains with the
-	// figures of journal/factored-tables.md. It slows rounds, so the drill sets it only on fewer than
-	// four cores.
-	SlowLog   bool               `json:"slow_log,omitempty"` // for servers that share a small machine
 	Addresses localnet.Addresses `json:"addresses"`
 	// RealRTT says that the network itself has the workload's round trip.
 	// The drill then adds no delay, and measures the real network; nothing else is gained, and no gain
@@ -67,16 +64,16 @@ func Prepare(dir string, w *workload.Workload, setup Setup) error {
 	if (upgrades || len(setup.Builds) > 0) && len(setup.Builds) != 2 {
 		return errors.New("an upgrade needs two lanternwall programs: name them with --builds OLD,NEW")
 	}
+	if len(w.CPU) > 0 && runtime.GOOS != "linux" {
+		return errors.New(`the field "cpu" needs Linux: run this workload there`)
+	}
 	setup.Ready = cmp.Or(setup.Ready, w.TotalClients())
 	r := &Run{Setup: setup, Dir: dir, Workload: w}
 	net, err := localnet.Create(dir, localnet.Plan{
 		Rules: federation.Federation{Name: "Drill", Period: w.Period(), Tables: w.Tables, Capacity: w.Capacity,
 			QuietCapacity: w.QuietCapacity, MinCrowd: w.MinCrowd},
 		Addresses: setup.Addresses,
-		Adjust: func(n int, settings *homedir.Settings) {
-			settings.SlowLog = setup.SlowLog
-			r.reroute(n, settings)
-		},
+		Adjust:    func(n int, settings *homedir.Settings) { r.reroute(n, settings) },
 	})
 	if err != nil {
 		return err

@@ -37,6 +37,7 @@ type Workload struct {
 	Churn         float64           `json:"churn"`
 	Slow          Slow              `json:"slow"`
 	Thin          Thin              `json:"thin"`
+	CPU           []CPU             `json:"cpu,omitempty"`
 	RTTMillis     float64           `json:"rtt_ms"`
 	Attacks       []Attack          `json:"attacks"`
 	Faults        []Fault           `json:"faults"`
@@ -55,6 +56,45 @@ type Slow struct {
 type Thin struct {
 	Server int     `json:"server"`
 	MbitS  float64 `json:"mbit_s"`
+}
+
+// A CPU limits the processor time of each server and each swarm, from a period until the next
+// entry or the drain. A limit is a multiple of what that process used on average from the start to
+// the first entry. Zero is no limit.
+type CPU struct {
+	Period  int     `json:"period"`
+	Servers float64 `json:"servers,omitempty"`
+	Clients float64 `json:"clients,omitempty"`
+}
+
+// OfServers returns the servers' limit.
+func (c CPU) OfServers() float64 { return c.Servers }
+
+// OfClients returns the swarms' limit.
+func (c CPU) OfClients() float64 { return c.Clients }
+
+// Limits reports whether any entry of CPU has a limit of that kind.
+func (w *Workload) Limits(of func(CPU) float64) bool {
+	return slices.ContainsFunc(w.CPU, func(c CPU) bool { return of(c) > 0 })
+}
+
+// CPUSpan returns when entry i of CPU holds, counted from the start.
+func (w *Workload) CPUSpan(i int) (on, off time.Duration) {
+	on, off = w.Periods(w.CPU[i].Period-1), w.Length()
+	if i+1 < len(w.CPU) {
+		off = w.Periods(w.CPU[i+1].Period - 1)
+	}
+	return on, off
+}
+
+// CPUAt returns the limits that hold so long after the start.
+func (w *Workload) CPUAt(at time.Duration) CPU {
+	for i, c := range w.CPU {
+		if on, off := w.CPUSpan(i); on <= at && at < off {
+			return c
+		}
+	}
+	return CPU{}
 }
 
 // An Attack adds clients that attack in every round from a period on.
@@ -157,6 +197,13 @@ func (w *Workload) validate() error {
 	need(w.Slow.Share == 0 || w.Slow.KbitS > 0, `"slow" needs a positive "kbit_s"`)
 	need(w.Thin == Thin{} || 1 <= w.Thin.Server && w.Thin.Server <= 7 && w.Thin.MbitS > 0,
 		`"thin" needs a "server" from 1 to 7 and a positive "mbit_s"`)
+	previous := 1 // the steady use is measured before the first entry
+	for _, c := range w.CPU {
+		need(previous < c.Period && c.Period <= len(w.Posts) && c.Servers >= 0 && c.Clients >= 0,
+			`the entries of "cpu" need rising periods, from 2 to the last of "posts", and no negative limit`)
+		previous = c.Period
+	}
+	need(len(w.CPU) == 0 || len(w.Replacements) == 0, `"replacements" cannot go with "cpu"`)
 	for _, a := range w.Attacks {
 		kinds := slices.Concat(Convictable, Harmless)
 		need(slices.Contains(kinds, a.Kind), "attack kind %q is none of %v", a.Kind, kinds)

@@ -54,7 +54,7 @@ var defences = []defence{
 		{"internal/round/vote.go", "r.healthyUntil.Sub(since) >= period && ", "r.healthyUntil.After(since) && "},
 	}, schedules, "voting: .* within a period"},
 	{"simulation/stall", []edit{
-		{"internal/round/vote.go", "if r.everyoneGotIn() {", "if true {"},
+		{"internal/round/vote.go", "if r.everyoneGotIn() && drained() {", "if true {"},
 	}, schedules, "stall: "},
 	{"simulation/early-check", []edit{
 		{"internal/factored/reveal.go", "fact + ledger.Fact(k-tally.FirstCheck)", "fact"},

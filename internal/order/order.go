@@ -27,6 +27,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cometbft/cometbft/config"
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -121,10 +122,8 @@ type Config struct {
 	// Wrap, if set, is applied to each link, to record or alter its frames.
 	Wrap func(peer int, conn net.Conn) net.Conn
 
-	// FewerBlocks makes fewer blocks, which spares the processor and delays each statement.
-	// It is the setting slow_log: homedir.Settings has the figures, from journal/factored-tables.md.
-	// Leave it off unless all seven servers share fewer than four cores.
-	FewerBlocks bool
+	// tune, if set, changes the engine's settings. Only tests can set it.
+	tune func(*config.ConsensusConfig)
 	// SnapshotEvery is the number of blocks between snapshots, the same on all
 	// servers; default 200. Between three and four times as many are kept.
 	SnapshotEvery int64

@@ -69,11 +69,13 @@ type entryClient struct {
 // handleForward checks a part that an entry forwarded.
 func (r *Round) handleForward(from int, header *submission.Header, hash [32]byte, m *wire.Forward) error {
 	r.table.WaitToCheck(from, time.Duration(m.Delay)*time.Millisecond)
+	defer r.yieldToPrevious()()
 	slots := &r.limits[from-1].checkSlots
 	if !r.Acquire(r.Alive, slots) {
 		return nil
 	}
 	defer slots.Release()
+	r.Sleep(r.Alive, 0) // or a backlog of forwards would keep the log from the processor
 	if !r.wants(receipt.SubmissionID{Client: header.Client, Header: hash}) {
 		return nil
 	}

@@ -153,6 +153,9 @@ func (mgr *Manager) SetDeclining(declining bool) {
 	})
 }
 
+// NoteLateHandshake says that a caller with no other connection has had to wait long for its handshake.
+func (mgr *Manager) NoteLateHandshake() { mgr.h.Locked(func() { mgr.h.lateHandshakeAt = mgr.h.Now() }) }
+
 // ReachedTip says that the ledger has, for the first time since the start, all that the other
 // servers' ledgers have. Work on a round can begin sooner, on an old disk's ledger. The server may
 // have promised anything up to here.

@@ -30,7 +30,7 @@ func (s *testServer) vote(silent func(left time.Duration) bool) (vote ledger.Sta
 // vote to close and how long after the deadline that came.
 func (s *testServer) awaitVote(silent func(left time.Duration) bool) (vote ledger.Statement, late time.Duration) {
 	deadline := s.round.Terms.Deadline
-	for vote == nil && time.Since(deadline) < fed.Period {
+	for vote == nil && time.Since(deadline) < fed.Period*5/4 {
 		s.quiesce()
 		if !silent(time.Until(deadline)) {
 			s.log(nil)

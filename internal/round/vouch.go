@@ -64,6 +64,9 @@ func (r *Round) watchUploads() (trouble string) {
 	}
 	now := r.Now()
 	r.Until(r.Undecided, &r.hostChanged, func() bool { return !r.healthyUntil.Before(now) })
+	if !termsInTime || lost > r.longestBreak() {
+		r.troubleAt = r.Now()
+	}
 	switch {
 	case !r.canUnseal(r.Terms):
 		return "it lacks the round's sealing key"
@@ -73,6 +76,8 @@ func (r *Round) watchUploads() (trouble string) {
 		return "it was down, behind or unable to write, or the log stood still"
 	case lost > r.longestBreak():
 		return "it turned clients away, or was short of processor time"
+	case r.clientsStillReturning():
+		return "its clients were still connecting again"
 	case r.lostUploads():
 		return "it could not pass uploads on to four peers"
 	case r.noteSilence():

@@ -225,5 +225,6 @@ func (l fakePeers) Push(to int, send func(wire.Sender) error) bool {
 // LostTo notices no loss, so that the schedules' lossy rounds are played to their end.
 func (l fakePeers) LostTo(time.Duration) int { return 0 }
 
+func (l fakePeers) Unconfirmed() time.Duration  { return l.w.backlog }
 func (l fakePeers) Backlog() time.Duration      { return l.w.backlog }
 func (l fakePeers) RoundTrip(int) time.Duration { return l.w.backlog }

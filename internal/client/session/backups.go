@@ -16,6 +16,7 @@ type backupSet struct {
 	wasAsked  perServer[bool] // since the backups were last released, though the link may be gone
 	cursor    int             // the place in the client's order after which to go on asking
 	notBefore time.Time       // a late record causes no new choice before then
+	chosenAt  time.Time       // when the backups were last chosen
 	gotRecord bool            // a current record has come since the last choice
 }
 
@@ -31,8 +32,11 @@ func (b *backupSet) choose() {
 	}
 	b.entry.onLateRecord()
 	b.notBefore = b.clock.after(b.jitter.between(b.period/2, b.period) + b.longTimeout)
+	if b.areAllWaiting() && !b.clock.due(b.chosenAt.Add(3*b.period)) { // a link may have died unnoticed
+		return
+	}
 	b.release()
-	b.gotRecord = false
+	b.chosenAt, b.gotRecord = b.clock.now, false
 	b.add(b.servers.entry.peer) // so that its link is kept if a liar becomes the entry
 	peers := b.servers.peers
 	for tried := 0; tried < len(peers) && b.servers.count(b.has) < MinAgreeing; tried++ {
@@ -41,6 +45,13 @@ func (b *backupSet) choose() {
 			b.add(p)
 		}
 	}
+}
+
+// areAllWaiting reports whether the entry and two more backups are connected, healthy, and without the
+// next record. Three others would do no better, and would cost handshakes when the servers are slow.
+func (b *backupSet) areAllWaiting() bool {
+	isWaiting := func(p *peer) bool { return b.has(p) && p.link.isHealthy() && p.link.status.Next <= b.schedule.next }
+	return isWaiting(b.servers.entry.peer) && b.servers.count(isWaiting) >= MinAgreeing
 }
 
 // recordIsLate reports whether it is time to ask other servers for the next record.

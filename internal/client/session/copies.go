@@ -7,6 +7,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 // A copyFinder finds out whether the client's key has been used without its folder knowing
@@ -27,6 +28,9 @@ type copyFinder struct {
 	hasBuilt bool                    // in this session
 	found    bool                    // a copy has been found since the last header was made
 	unseen   uint64                  // the round after the last that was settled with neither a receipt nor its digests
+
+	// afterAborts is the round after a run of unopened rounds that the client has not used.
+	afterAborts uint64
 
 	// These end with the first header.
 	inherited bool            // as in Config, until a copy is found
@@ -76,6 +80,17 @@ func (c *copyFinder) onSettled(v *update.Verified, included bool) {
 	}
 }
 
+// onRecord passes over a round that the client had no chance to use, if it was aborted unopened.
+// No copy has published a post there. After a stall the whole crowd would otherwise ask three servers.
+func (c *copyFinder) onRecord(r *record.Record) {
+	if r.Number == c.nextInTurn() && (r.Outcome == record.Stalled || r.Outcome == record.TooFew) {
+		c.afterAborts = r.Number + 1
+	}
+}
+
+// nextInTurn returns the last round that follows on from the client's last header.
+func (c *copyFinder) nextInTurn() uint64 { return max(c.queue.Unsent(), c.afterAborts) }
+
 // hasWaited reports whether it is late enough for a header. An outbox that an earlier run began anew may be a
 // copy, whose original still runs. That one disregards rounds that close within three periods of its start.
 func (c *copyFinder) hasWaited() bool { return c.clock.due(c.notBefore) }
@@ -120,7 +135,7 @@ func (c *copyFinder) countClearing(round uint64) int {
 // because its own admission would replace the copy's in the ledger.
 func (c *copyFinder) allows(round uint64) bool {
 	unsent, eraBegan := c.queue.Unsent(), c.fed.LastSuccession().First
-	followsOn := c.hasBuilt && round <= unsent
+	followsOn := c.hasBuilt && round <= c.nextInTurn()
 	opensEra := round == eraBegan+2 && unsent >= eraBegan // the two rounds before it admit nobody
 	return followsOn || opensEra || c.found || c.countClearing(round) >= MinAgreeing
 }
@@ -142,6 +157,10 @@ func (c *copyFinder) ask() {
 	if !waiting || c.servers.entry == nil {
 		return
 	}
+	r := c.schedule.round(round)
+	if c.hasBuilt && c.schedule.next == c.nextInTurn() && !c.clock.due(r.learnedAt.Add(c.longTimeout)) && !c.clock.due(c.schedule.cutOffOf(r)) {
+		return // the one round that the client has missed may be about to abort
+	}
 	isAwaited := func(p *peer) bool {
 		return p.link != nil && !p.link.hasStatus() && !c.clock.due(p.link.openedAt.Add(c.shortTimeout))
 	}
@@ -157,7 +176,7 @@ func (c *copyFinder) ask() {
 			c.servers.hangUp(p.link) // a server sends no new Status for a new round
 		}
 		*c.askAt.of(p) = c.clock.after(c.jitter.between(c.longTimeout, 2*c.longTimeout))
-		c.servers.connect(p)
+		c.servers.dial(p, agreeing+c.servers.count(func(q *peer) bool { return q.link.isNeededSoon() }) >= MinAgreeing)
 	}
 }
 

@@ -27,7 +27,8 @@ type Scheduler interface {
 	// Unlocked releases the lock, which the caller holds, runs f, and takes the lock again. It is
 	// for whatever blocks or takes long. Other tasks may run meanwhile.
 	Unlocked(f func())
-	// Wait releases the lock until ctx ends, wake is closed, or d has passed.
+	// Wait releases the lock until ctx ends, wake is closed, or d has passed. If d is zero,
+	// it only lets whatever is ready run first.
 	Wait(ctx context.Context, wake <-chan struct{}, d time.Duration)
 }
 

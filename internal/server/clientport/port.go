@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -67,6 +68,7 @@ func (p *Port) Serve(ctx context.Context, l, tunnels net.Listener, acceptor *wir
 	}
 	// A connection's first message does not wait for this limiter, so a flood delays no enrolment.
 	shared := connlimit.NewThrottle(unauthenticatedRate)
+	acceptor = acceptor.InTurn(p.awaitTurn)
 	connlimit.Serve(ctx, l, limits, func(ctx context.Context, raw net.Conn, markAuthenticated func()) {
 		conn, key, liftByteLimit, err := acceptor.AcceptUnauthenticated(ctx, raw, unauthenticatedBytes)
 		if err != nil || p.payForHandshake(ctx, key) != nil {
@@ -82,6 +84,23 @@ func (p *Port) Serve(ctx context.Context, l, tunnels net.Listener, acceptor *wir
 		context.AfterFunc(ctx, func() { s.conn.Close() })
 		p.serveSession(ctx, s)
 	}, tunnels)
+}
+
+// lateHandshake is how long a handshake must wait to show that clients cannot get in when they need to.
+const lateHandshake = time.Second
+
+// awaitTurn lets the log and accepted uploads have the processor before a handshake does.
+// See "Overload" in docs/protocol.md.
+func (p *Port) awaitTurn(ctx context.Context, spare bool) error {
+	if spare {
+		return connlimit.AwaitTurn(ctx, connlimit.Spare)
+	}
+	began := time.Now()
+	err := connlimit.AwaitTurn(ctx, connlimit.Needed)
+	if time.Since(began) > lateHandshake {
+		p.config.Rounds.NoteLateHandshake()
+	}
+	return err
 }
 
 // payForHandshake waits until an enrolled client's budget allows a new connection. Meanwhile the

@@ -23,13 +23,8 @@ type Settings struct {
 	// run each. It is off because only the operator knows the link, and a figure that is too low slows
 	// every round. Set it where a link is known to be thin. See journal/full-links.md.
 	UplinkMbit int `toml:"uplink_mbit,omitempty"`
-	// SlowLog makes fewer blocks. It is for seven servers that share a small machine:
-	// with no delay between them, the log would otherwise take most of two cores.
-	//
-	// On two cores, the drill smoke passed 7 runs of 8 with it, and 4 of 9 without. It is off because
-	// it delays every statement by a longer pause between blocks: 160 ms, not 10. Turn it on only to
-	// rehearse on fewer than four cores. See journal/factored-tables.md.
-	SlowLog bool `toml:"slow_log,omitempty"`
+
+	SlowLog bool `toml:"slow_log,omitempty"` // ignored: older files may have it
 
 	// Contact is where readers can report an unlawful post. Every page shows it.
 	Contact string `toml:"contact,omitempty"`

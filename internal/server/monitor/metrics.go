@@ -121,6 +121,9 @@ type meteredConn struct {
 	m *Metrics
 }
 
+// NetConn returns the connection underneath.
+func (c meteredConn) NetConn() net.Conn { return c.Conn }
+
 func (c meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.m.received.Add(float64(n))

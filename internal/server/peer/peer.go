@@ -92,6 +92,8 @@ type peerState struct {
 	collecting    chan struct{}   // a semaphore, held by the stream that is taking from the queue
 	diallingLog   chan struct{}   // a semaphore, held while the log's link is being dialled
 
+	inFlight [streams]atomic.Pointer[time.Time] // when each stream's batch began to wait, or nil
+
 	oldest      atomic.Pointer[time.Time] // nothing in the queue is older than this
 	lastLoss    atomic.Pointer[time.Time] // when a push was last dropped, or went unacknowledged
 	roundTrip   atomic.Int64              // of the last batch, as a time.Duration
@@ -175,8 +177,8 @@ func (l *Links) peerWithKey(key ed25519.PublicKey) int {
 func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) {
 	var senders sync.WaitGroup
 	for _, n := range l.Others() {
-		for range streams {
-			senders.Go(func() { l.stream(ctx, n) })
+		for stream := range streams {
+			senders.Go(func() { l.stream(ctx, n, stream) })
 		}
 		senders.Go(func() { l.closeIdlePeriodically(ctx, n) })
 	}

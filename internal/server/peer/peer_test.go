@@ -159,7 +159,7 @@ func TestOnlyTheQuorumMakesABacklog(t *testing.T) {
 func TestPeersThatAreDownAreNoPartOfTheQuorum(t *testing.T) {
 	l := links(t, 1, "127.0.0.1:1") // where nothing listens
 	for _, to := range []int{2, 3} {
-		go l.stream(t.Context(), to)
+		go l.stream(t.Context(), to, 0)
 		for l.Push(to, nil); !l.peers[to-1].unreachable.Load(); {
 			time.Sleep(time.Millisecond)
 		}
@@ -179,7 +179,7 @@ func TestALostPushIsNoticed(t *testing.T) {
 	hangsUp, _ := run(t, links(t, 2, ""), "127.0.0.1:0", hangUp)
 	for _, address := range []string{hangsUp, "127.0.0.1:1"} {
 		l := links(t, 1, address)
-		go l.stream(t.Context(), 2)
+		go l.stream(t.Context(), 2, 0)
 		l.Push(2, func(conn wire.Sender) error { return conn.Send(&wire.Forward{}) })
 		for began := time.Now(); l.LostTo(time.Hour) != 1; time.Sleep(time.Millisecond) {
 			if time.Since(began) > time.Minute {
@@ -339,4 +339,32 @@ func TestTrapNoOtherHandshakeStartsDuringTheLogs(t *testing.T) {
 			t.Error("the call to server 2 did not dial after the log had")
 		}
 	})
+}
+
+// A batch that has left its queue still counts, until the peer has dealt with it.
+func TestAPushIsUnconfirmedUntilThePeerHasDealtWithIt(t *testing.T) {
+	began, proceed := make(chan struct{}), make(chan struct{})
+	address, _ := run(t, links(t, 2, ""), "127.0.0.1:0", func(context.Context, int, wire.Message, wire.Conn) error {
+		close(began)
+		<-proceed
+		return nil
+	})
+	l := links(t, 1, address)
+	l.Push(3, nil) // these never leave
+	l.Push(4, nil)
+	if age := l.Unconfirmed(); age != 0 {
+		t.Errorf("two slow peers make pushes unconfirmed for %v", age)
+	}
+	go l.stream(t.Context(), 2, 0)
+	l.Push(2, func(conn wire.Sender) error { return conn.Send(&wire.Forward{}) })
+	<-began
+	if l.Unconfirmed() == 0 {
+		t.Error("a push is confirmed while the peer works on it")
+	}
+	close(proceed)
+	for since := time.Now(); l.Unconfirmed() > 0; time.Sleep(time.Millisecond) {
+		if time.Since(since) > time.Minute {
+			t.Fatal("a push is never confirmed")
+		}
+	}
 }

@@ -64,6 +64,22 @@ func (l *Links) Backlog() time.Duration {
 	})
 }
 
+// Unconfirmed returns the age of the oldest message that the slowest peer that a quorum needs has
+// yet to acknowledge, or zero. A peer acknowledges a batch once it has dealt with it.
+func (l *Links) Unconfirmed() time.Duration {
+	return quorumValue(l, func(p *peerState) (age time.Duration) {
+		if len(p.queue) > 0 {
+			age = time.Since(*p.oldest.Load())
+		}
+		for i := range p.inFlight {
+			if queuedAt := p.inFlight[i].Load(); queuedAt != nil {
+				age = max(age, time.Since(*queuedAt))
+			}
+		}
+		return age
+	})
+}
+
 // RoundTrip returns how long the peer's latest acknowledgement of a batch took.
 func (l *Links) RoundTrip(to int) time.Duration {
 	return time.Duration(l.peers[to-1].roundTrip.Load())
@@ -112,7 +128,10 @@ func (l *Links) Push(to int, send SendFunc) bool {
 // nextBatch returns the next few messages. Waking a thread at each end costs about as much as
 // encrypting a fragment, so one stream at a time collects what comes in a short while. Nothing
 // wakes while nothing is pushed.
-func (p *peerState) nextBatch(ctx context.Context) (batch []SendFunc) {
+//
+// It is called when the stream is done with its last batch, and keeps [peerState.inFlight] up to date.
+func (p *peerState) nextBatch(ctx context.Context, stream int) (batch []SendFunc) {
+	p.inFlight[stream].Store(nil)
 	select {
 	case p.collecting <- struct{}{}:
 		defer func() { <-p.collecting }()
@@ -125,6 +144,7 @@ func (p *peerState) nextBatch(ctx context.Context) (batch []SendFunc) {
 	}
 	select {
 	case first := <-p.queue:
+		p.inFlight[stream].Store(first.queuedAt)
 		take(first)
 	case <-ctx.Done():
 		return nil
@@ -139,11 +159,11 @@ func (p *peerState) nextBatch(ctx context.Context) (batch []SendFunc) {
 }
 
 // stream sends messages to one peer over one connection after another.
-func (l *Links) stream(ctx context.Context, to int) {
+func (l *Links) stream(ctx context.Context, to, stream int) {
 	p := &l.peers[to-1]
 	var lastFailure time.Time
 	for ctx.Err() == nil {
-		batch := p.nextBatch(ctx)
+		batch := p.nextBatch(ctx, stream)
 		if time.Since(lastFailure) < redialDelay {
 			p.noteLoss()
 			continue
@@ -154,7 +174,7 @@ func (l *Links) stream(ctx context.Context, to int) {
 			lastFailure = time.Now()
 			p.noteLoss()
 		} else {
-			p.drain(ctx, l.config.Wrap(to, conn), conn.Buffered, batch)
+			p.drain(ctx, stream, l.config.Wrap(to, conn), conn.Buffered, batch)
 			// A peer that hangs up after each batch must not get a handshake for each.
 			p.redialLimiter.Wait(ctx)
 		}
@@ -165,7 +185,7 @@ func (l *Links) stream(ctx context.Context, to int) {
 // for the peer to acknowledge each batch. Otherwise seconds of traffic would hide in the sockets'
 // buffers, and Backlog would not see a full link. The function buffered is the
 // [wire.TLSConn.Buffered] of the connection under conn.
-func (p *peerState) drain(ctx context.Context, conn wire.Conn, buffered func(func() error) error, batch []SendFunc) {
+func (p *peerState) drain(ctx context.Context, stream int, conn wire.Conn, buffered func(func() error) error, batch []SendFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -186,7 +206,7 @@ func (p *peerState) drain(ctx context.Context, conn wire.Conn, buffered func(fun
 			p.noteLoss()
 		}
 	}()
-	for ; batch != nil; batch = p.nextBatch(ctx) {
+	for ; batch != nil; batch = p.nextBatch(ctx, stream) {
 		began := time.Now()
 		if buffered(func() error { return sendBatch(conn, batch) }) != nil {
 			return

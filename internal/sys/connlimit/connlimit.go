@@ -7,7 +7,8 @@
 //
 // Handshakes cost CPU time, so connections are handled only at a set rate. When more come, they
 // wait, and their subnets take turns. Connections that go on to authenticate count too, or anyone
-// with a key could reconnect without limit.
+// with a key could reconnect without limit. A handler may also let all other work go first: see
+// [AwaitTurn].
 package connlimit
 
 import (
@@ -38,7 +39,8 @@ func Serve(ctx context.Context, l net.Listener, limits Limits, handle Handler, o
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	tracker := &tracker{limits: limits, pending: map[netip.Prefix][]*pendingConn{}}
-	tracker.throttle = NewThrottle(cmp.Or(limits.Rate, 2000))
+	perSecond := cmp.Or(limits.Rate, 2000)
+	tracker.throttle, tracker.turns = NewThrottle(perSecond), newTurns(perSecond)
 	for _, l := range append(others, l) {
 		handlers.Go(func() { tracker.serve(ctx, l, handle, &handlers) })
 	}
@@ -60,7 +62,7 @@ func (t *tracker) serve(ctx context.Context, l net.Listener, handle Handler, han
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		context.AfterFunc(ctx, func() { conn.Close() })
-		pending := &pendingConn{subnet: subnetOf(conn), weight: weight, cancel: cancel}
+		pending := &pendingConn{conn: conn, turns: t.turns, subnet: subnetOf(conn), weight: weight, cancel: cancel}
 		if !t.add(pending) {
 			cancel()
 			continue
@@ -68,7 +70,7 @@ func (t *tracker) serve(ctx context.Context, l net.Listener, handle Handler, han
 		handlers.Go(func() {
 			timer := time.AfterFunc(t.limits.Timeout, cancel)
 			endPending := func() { timer.Stop(); t.endPending(pending) }
-			ctx := context.WithValue(ctx, subnetKey{}, pending.semaphore)
+			ctx := context.WithValue(context.WithValue(ctx, subnetKey{}, pending.semaphore), pendingKey{}, pending)
 			if t.throttle.Wait(ctx) == nil {
 				handle(ctx, conn, endPending)
 			}
@@ -82,10 +84,13 @@ func (t *tracker) serve(ctx context.Context, l net.Listener, handle Handler, han
 // A pendingConn is a connection that is not yet authenticated. Its subnet is never logged or
 // stored, and is forgotten with the connection.
 type pendingConn struct {
+	conn      net.Conn
+	turns     *turns
 	subnet    netip.Prefix
 	weight    int
 	cancel    context.CancelFunc
 	semaphore chan struct{} // for throttles; shared with the other pending connections of its subnet
+	line      *line         // for turns; shared likewise
 }
 
 // subnetOf returns the addresses that one subscriber is likely to have.
@@ -100,6 +105,7 @@ func subnetOf(conn net.Conn) netip.Prefix {
 type tracker struct {
 	limits   Limits
 	throttle *Throttle
+	turns    *turns
 
 	mu                   sync.Mutex
 	pending              map[netip.Prefix][]*pendingConn // oldest first
@@ -117,9 +123,9 @@ func (t *tracker) add(c *pendingConn) bool {
 	for t.pendingWeight+c.weight > t.limits.Unauthenticated && t.evict() {
 	}
 	if others := t.pending[c.subnet]; others != nil {
-		c.semaphore = others[0].semaphore
+		c.semaphore, c.line = others[0].semaphore, others[0].line
 	} else {
-		c.semaphore = make(chan struct{}, 1)
+		c.semaphore, c.line = make(chan struct{}, 1), newLine()
 	}
 	t.pending[c.subnet] = append(t.pending[c.subnet], c)
 	t.pendingWeight += c.weight

@@ -34,7 +34,13 @@ func (t *Throttle) Wait(ctx context.Context) error { return t.WaitN(ctx, 1) }
 
 // WaitN waits until n units may be done. The context must come from the one that a [Handler] was given.
 func (t *Throttle) WaitN(ctx context.Context, n int) error {
-	for _, semaphore := range []chan struct{}{ctx.Value(subnetKey{}).(chan struct{}), t.semaphore} {
+	semaphores := []chan struct{}{ctx.Value(subnetKey{}).(chan struct{}), t.semaphore}
+	return holding(ctx, semaphores, func() error { return t.limiter.WaitN(ctx, n) })
+}
+
+// holding takes the semaphores in order, and calls f while it holds them all.
+func holding(ctx context.Context, semaphores []chan struct{}, f func() error) error {
+	for _, semaphore := range semaphores {
 		select {
 		case semaphore <- struct{}{}:
 			defer func() { <-semaphore }()
@@ -42,5 +48,5 @@ func (t *Throttle) WaitN(ctx context.Context, n int) error {
 			return ctx.Err()
 		}
 	}
-	return t.limiter.WaitN(ctx, n)
+	return f()
 }

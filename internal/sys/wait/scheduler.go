@@ -2,6 +2,7 @@ package wait
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -27,6 +28,10 @@ func (s *Scheduler) Unlocked(f func()) {
 }
 
 func (s *Scheduler) Wait(ctx context.Context, wake <-chan struct{}, d time.Duration) {
+	if d == 0 {
+		s.Unlocked(runtime.Gosched)
+		return
+	}
 	var timeout <-chan time.Time
 	if d >= 0 {
 		timeout = time.After(d)

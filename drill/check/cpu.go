@@ -1,0 +1,49 @@
+package check
+
+import (
+	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/workload"
+)
+
+// enoughCPU is the multiple of its steady use of the processors with which a process must recover.
+const enoughCPU = 1.5
+
+// The kinds of overload.
+const (
+	serversSqueezed = "servers-squeezed"
+	clientsSqueezed = "clients-squeezed"
+	keysChanged     = "keys-changed"
+)
+
+// overloads returns the times at which the workload leaves servers or clients less than enoughCPU, and
+// the moments at which keys change while the servers have a limit. Each counts as a fault of all
+// seven servers. So it excuses late and aborted rounds, as any outage does, and no thin one.
+func overloads(w *workload.Workload, x *history.Index) (spans []history.FaultSpan) {
+	add := func(kind string, from, to float64) {
+		for server := 1; server <= 7; server++ {
+			spans = append(spans, history.FaultSpan{Server: server, Kind: kind, From: from, To: to})
+		}
+	}
+	for i, limits := range w.CPU {
+		on, off := w.CPUSpan(i)
+		from, to := x.Start.T+on.Seconds(), x.Start.T+off.Seconds()
+		if 0 < limits.Servers && limits.Servers < enoughCPU {
+			add(serversSqueezed, from, to)
+		}
+		if 0 < limits.Clients && limits.Clients < enoughCPU {
+			add(clientsSqueezed, from, to)
+		}
+		for _, r := range x.Rounds {
+			if opens := r.Deadline - w.PeriodS; r.NewKeys && limits.Servers > 0 && from <= opens && opens < to {
+				add(keysChanged, opens-clockSlack, opens)
+			}
+		}
+	}
+	return spans
+}
+
+// clientsStarved reports whether clients were squeezed in a round's window, or in the period before,
+// when they learn its terms. They may then have failed to try.
+func (c *checker) clientsStarved(r history.Event) bool {
+	return len(c.ofKind(clientsSqueezed).Faulty(c.windowStart(r)-c.w.PeriodS, deadline(r))) > 0
+}

@@ -1,0 +1,61 @@
+package connlimit
+
+import (
+	"context"
+	"errors"
+	"runtime"
+
+	"golang.org/x/time/rate"
+)
+
+// turnBurst is how many handshakes may begin at once. It only makes up for coarse timers.
+const turnBurst = 8
+
+// A Rank says how much a caller needs its connection. Anyone can claim either rank, so
+// each has half of the turns while both are waiting.
+type Rank int
+
+const (
+	Needed Rank = iota
+	Spare       // the caller has another connection, and will hang up if that one serves it
+	ranks
+)
+
+// A line has a semaphore for each rank.
+type line [ranks]chan struct{}
+
+func newLine() *line { return &line{make(chan struct{}, 1), make(chan struct{}, 1)} }
+
+// turns lets handshakes have the processor one at a time, and after all other work.
+type turns struct {
+	line      *line
+	semaphore chan struct{}
+	limiter   *rate.Limiter
+}
+
+func newTurns(perSecond int) *turns {
+	return &turns{newLine(), make(chan struct{}, 1), rate.NewLimiter(rate.Limit(perSecond), turnBurst)}
+}
+
+// pendingKey finds the pendingConn in a handler's context.
+type pendingKey struct{}
+
+var errHungUp = errors.New("the caller has hung up")
+
+// AwaitTurn waits until a handshake may use the processor. Subnets take turns. It fails if the
+// caller has hung up meanwhile, so a long queue wastes no work. The context must come from the one
+// that a [Handler] was given.
+//
+// Call it once the caller's hello is there. Callers who were let in earlier could otherwise
+// hold their hellos back, and send them all at once.
+func AwaitTurn(ctx context.Context, rank Rank) error {
+	c := ctx.Value(pendingKey{}).(*pendingConn)
+	return holding(ctx, []chan struct{}{c.line[rank], c.turns.line[rank], c.turns.semaphore}, func() error {
+		if hasHungUp(c.conn) {
+			return errHungUp
+		}
+		// Everything that is ready to run goes first. That costs nothing while a core is idle.
+		runtime.Gosched()
+		return c.turns.limiter.Wait(ctx)
+	})
+}

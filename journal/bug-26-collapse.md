@@ -1,0 +1,80 @@
+# Servers that were short of CPU collapsed
+
+Found by the review of b1f8cdc, and [seen before](factored-tables.md#overload).
+
+## How it showed
+
+There were 4,000 clients and a period of 10 s. Each server could use 1.5 times the CPU of a steady round. All seven were killed for one second.
+At 8be2210 no server was serving for the next 59 s. Two rounds then aborted, and none was published in the 105 s until the run was stopped.
+A squeeze, a pause or a change of keys did the same.
+
+## Cause
+
+Handshakes ranked equal with the log, and thousands could be ready to run at once. Clients answered the slow log with more handshakes:
+
+- A late receipt made a client dial two more servers. A late record did so again in each period.
+- Told "stalled", or left waiting, it dialled all seven.
+- It gave up dials and connections that were only slow, and the server still did the handshake.
+- A client that had missed a round had to ask three servers about [copies of its folder](bug-06-old-folder.md). After a stall that was everyone. Those who could not ask in time missed the next round, and had to ask again.
+
+A server also voted to close a round while thousands of forwards waited in its peers' sockets.
+
+## Fix
+
+See [Overload](../docs/protocol.md#overload) and [Choosing an entry](../docs/protocol.md#choosing-an-entry).
+
+**Handshakes come last.** One has a turn after all other ready work, and a caller who has hung up is skipped. Checking a forward also gives way to the log.
+A client says in its hello if it has another connection. So clients without one do not wait behind a crowd of second tries.
+
+**The close waits for accepted work,** for up to a period, and the round then aborts. The evidence is that three peers have not acknowledged this server's forwards. No liar's word counts.
+
+**A server does not vouch while its clients are still coming back.** That holds only for three periods after its own trouble.
+
+**Clients add less work.** They queue at three servers at most, stop looking in a general stall, keep their backups, and hang up on a dial that they no longer need.
+A missed round that aborted is no reason to ask about copies.
+
+The setting `slow_log` is gone. An old file that has it still loads.
+
+These were considered, and not built:
+
+- Decline to vouch whenever handshakes queue. Any stranger could then abort rounds. Counting only members' handshakes would leave that to members.
+- Give a slow entry longer turns in later rounds. A censor could teach a client to wait for it.
+- Keep second connections from round to round. At 50,000 clients that takes more seats than a server has.
+
+## Results
+
+The times are periods of 10 s, from the end of the trouble to the deadline of the next round that was published. No published round lacked a client, except as the last paragraph says.
+
+| trouble | aborted | periods |
+| --- | --- | --- |
+| all seven killed for 1 s | 2 | 3.4 |
+| all seven paused for 10 s | 2 | 1.7 |
+| half the CPU for 20 s | 1 | 1 or 2 |
+| 0.55 times for 100 s | 7 | 2 |
+| a change of keys | 0 to 2 | 0 to 2 |
+
+After the restart, replaying the log took a server 1.1 s of CPU, which is 6 s at that limit.
+
+## Cost
+
+- A round can close up to a period late. At 1.5 times, the round with new keys does so, or aborts.
+- A spare hello is 20 bytes longer. It tells the server and the network that the client has another connection. That depends on no post.
+- A flood of handshakes can make a restart or a stall cost three more rounds. With two liars, one server's restart is enough for that.
+- Members who could keep every server a whole period behind would abort the round. Before, they would have thinned it.
+- A client whose first three choices have all just gone silent reaches the fourth after four long timeouts, not three short ones.
+
+## What is left
+
+A client that is short of CPU itself looks absent. With half of their CPU the drill's clients made three rounds abort as too few, and the next was full. A milder shortage leaves those clients out of a published round.
+The drill's clients share one process, so a busy machine does that to them. In one run of the pause, beside other drills on six cores, that process ran 1.8 s late at a change of keys. The round lacked one client of 4,000.
+
+Handshakes on the peer port and the web port have their old limits, and take no turns.
+
+## Test
+
+CI plays the drills `starved`, `starve` and `starve-restart`. The checker counts a squeeze as an outage. So it does a change of keys, if the servers have a limit. Neither excuses a thin round.
+
+The servers' rules have `TestOtherWorkGoesBetweenHandshakes`, `TestNeitherRankWaitsBehindTheOther`, `TestACallerWhoHasHungUpGetsNoTurn`, `TestTheCloseWaitsForABacklog` and `TestAQueueOfHandshakesCountsOnlySoonAfterTrouble`.
+The client's are in `client/overload_test.go` and `internal/client/session/overload_test.go`.
+
+Two older tests changed. `TestTrapAStallDoesNotHerdClientsToLiars` now makes a liar the second choice, since a client no longer searches all seven. `TestAMemberPaysForItsHandshakes` allows each handshake its turn.
