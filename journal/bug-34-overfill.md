@@ -31,11 +31,12 @@ Nothing up to 6,024 members. These drills had all seven servers and the clients 
 | --- | --- | --- | --- |
 | 2,048 | 2,000, a tenth | 3.2 KB | 10 MB |
 | 4,096, as at 10,000 members | 2,000, a tenth | 4.2 KB | 13 MB |
-| 32,768, as at 50,000 members | 500, none | 17.8 KB | 24 MB |
-| 32,768 | 2,000, a tenth | **84 KB** | 69 MB |
+| 32,768, as at 50,000 members | 2,000, a tenth | 18.6 KB | 51 MB |
 
-The widest table's claim is 15,360 bytes longer than the narrowest's. In the last run the three cores were too few, and rounds took 5 s to publish.
-Clients seem to have offered their headers to several servers. Every promise held, but servers that are short of CPU cost their clients far more with a wide table.
+So the widest table costs each client 15.4 KB more. Of a server's 51 MB, 13 MB are the shares of the tags, which do not grow with the crowd.
+
+Two earlier runs at that width gave 84 and 75 KB, which was the drill's fault. It did not take a dropout offline if the round before was still open, as it is with a wide table.
+Each dropout then offered its header about thirty times, and was counted as dropped more than once.
 
 `BenchmarkWorstRound` has one server's arithmetic for 50,000 clients at the widest table. That is 25 s of CPU with 1,400 posts, and 44 s if all post.
 Of those, 23 s and 42 s come after the close. [Bug 140](bug-140-memory.md) has the memory. No whole federation of 50,000 was run for these figures.

@@ -159,10 +159,17 @@ func (m *member) dropsOut(round uint64) (after int, drops bool) {
 		return 0, false
 	}
 	m.swarm.updateUploads(round, func(u *history.Uploads) { u.Dropped++ })
-	if status := m.client.Load().Status(); status.Round == round {
+	status := m.client.Load().Status()
+	terms, known := status.Terms, status.Round == round
+	if !known { // a wide table's uploads begin while the round before is still open
+		ended, cancel := context.WithCancel(context.Background())
+		cancel() // so that this does not wait
+		terms, known = m.swarm.timeline.Terms(ended, round)
+	}
+	if known {
 		m.uplink.mu.Lock()
 		defer m.uplink.mu.Unlock()
-		m.uplink.downUntil = status.Terms.Deadline
+		m.uplink.downUntil = terms.Deadline
 	}
 	return after, true
 }
