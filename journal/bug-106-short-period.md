@@ -36,3 +36,6 @@ A real federation cannot have rounds more often than every 20 s.
 
 `TestOnlyARehearsalMayChooseAShortPeriod` in `internal/ops/operator` and the script `ceremony` failed before the fix.
 `TestSprint` is marked `short-period`, and runs only with `LANTERNWALL_DRILLS=sprint`. The drills with faults at such periods keep a mark for `nobody_shut_out`, because a busy machine can still cost a client its last turn.
+
+After these changes *sprint* passed once on four idle cores. With other drills on the same cores it left out 14 clients, and a shorter version left out 53.
+Two liars who lied, censored, withheld and obstructed at once cost nothing in nine rounds of 20 s. The slowest record took 5.3 s.

@@ -50,3 +50,5 @@ See bug 29. Besides:
 
 In `client`: `TestCensorsCostNoRoundOnARealLine`, `TestADeclineNearTheDeadlineCostsNoRound`, `TestCensorsThatAskLateCostNoRound` and `TestCensorsThatHideRecordsCostAtMostTwoRounds`. All failed before the fixes.
 Two cases of `TestCensorsThatReadLateCostNoRound` are marked.
+
+The workloads `own-offers`, `dial-up-small` and `undertow-small` then passed, once each on four cores, with nobody left out. `undertow` was not played.
