@@ -40,7 +40,7 @@ On an idle machine, three runs of *smoke* at 88cf2c3 and three at 5c9168d did no
 
 ## What is left
 
-Censors beside a third server can still keep out a quarter of the crowd in each round, or any part after three aborts. No rule can tell that from a crowd that has shrunk.
+Censors beside a third server could still keep out a quarter of the crowd in each round, or any part after three aborts: see [bug 129](bug-129-censored-crowd.md) and [bug 103](bug-103-thin-by-steps.md).
 
 ## Test
 

@@ -8,7 +8,7 @@ import (
 )
 
 // admission counts the holdings of a round that has not closed. A client is in the
-// round when five servers hold the same header from that client, and in no other way.
+// round when five servers hold the same header from that client, or are [Absent] at the close.
 // With factored tables, a server's contribution is admitted in the same way.
 type admission struct {
 	// counted has, for each client, the servers whose holding has been counted. Only one holding
@@ -18,6 +18,7 @@ type admission struct {
 	countedContributions [federation.Size]serverSet         // the same, for each server's contribution
 	holders              map[receipt.SubmissionID]serverSet // of each header that fewer than five servers hold
 	cost                 [federation.Size]uint32            // of each server's statements so far
+	namedAbsent          [federation.Size]serverSet         // by each server
 	newlyAdmitted        []receipt.SubmissionID             // admitted in this block; empty between blocks
 }
 
@@ -45,11 +46,17 @@ func (a *admission) countedFor(id uint32) *serverSet {
 
 // countsHolding reports whether from's holding of that client or contributor would be counted.
 func (l *Ledger) countsHolding(r *round, from int, id uint32) bool {
-	if _, ok := receipt.ContributorOf(id); ok {
-		return l.factored() && !r.countedFor(id).has(from)
-	}
-	if int64(id) < int64(len(r.counted)) && r.counted[id].has(from) {
+	_, contributor := receipt.ContributorOf(id)
+	if (contributor || int64(id) < int64(len(r.counted))) && r.countedFor(id).has(from) {
 		return false
+	}
+	return l.mayBeAdmitted(id)
+}
+
+// mayBeAdmitted reports whether a client is in good standing, or a contributor is wanted.
+func (l *Ledger) mayBeAdmitted(id uint32) bool {
+	if _, ok := receipt.ContributorOf(id); ok {
+		return l.factored()
 	}
 	c := l.client(id)
 	return c != nil && l.standing(c, id) == federation.Enrolled
@@ -82,17 +89,21 @@ func (e Holdings) apply(l *Ledger, from int) {
 		}
 		if holders := r.holders[m] | setOf(from); holders.quorum() {
 			*r.countedFor(m.Client) = allServers
-			r.newlyAdmitted = append(r.newlyAdmitted, m)
 			delete(r.holders, m)
-			if l.client(m.Client) != nil { // and not a contributor
-				l.leases[m.Client-1].idleSweeps = 0
-			}
-			l.noteAdmission(e.Round, m)
+			l.admit(r, e.Round, m)
 		} else {
 			*r.countedFor(m.Client) |= setOf(from)
 			r.holders[m] = holders
 		}
 	}
+}
+
+func (l *Ledger) admit(r *round, number uint64, m receipt.SubmissionID) {
+	r.newlyAdmitted = append(r.newlyAdmitted, m)
+	if l.client(m.Client) != nil { // and not a contributor
+		l.leases[m.Client-1].idleSweeps = 0
+	}
+	l.noteAdmission(number, m)
 }
 
 // formBuckets cuts the submissions that this block admitted into buckets.

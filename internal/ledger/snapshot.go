@@ -147,6 +147,9 @@ func (l *Ledger) serializeRounds(c *coder.Coder) {
 			coder.Number(c, &r.closeVotes, 1)
 			coder.Number(c, &r.vouchers, 1)
 			r.admission.serialize(c)
+			for k := 0; k < federation.Size && l.Upgraded(); k++ {
+				coder.Number(c, &r.namedAbsent[k], 1)
+			}
 		}
 	}
 }

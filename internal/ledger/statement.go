@@ -91,7 +91,7 @@ var statementKinds = []Statement{
 	1: Holdings{}, Close{}, VerdictVote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, NewsroomVote{},
 	9: CommitTags{}, CommitTexts{}, Move{}, Stall{}, Opened{}, VoidVote{}, Audited{},
 	19: ClockVote{},
-	20: ChangeVote{}, SuccessionSignature{}, Rejoin{}, Cancel{}, RemovalVote{}, Upgrade{},
+	20: ChangeVote{}, SuccessionSignature{}, Rejoin{}, Cancel{}, RemovalVote{}, Upgrade{}, Absent{},
 }
 
 func (Holdings) kind() uint8     { return 1 }

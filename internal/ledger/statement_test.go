@@ -152,7 +152,7 @@ func TestInvalidStatements(t *testing.T) {
 	for _, e := range []Statement{
 		Holdings{2, members(1, MaxHoldings+1, 0)},
 		VerdictVote{2, record.Verdict{}}, VerdictVote{2, record.Verdict{Outcome: record.Opening}}, VerdictVote{2, record.Verdict{Outcome: record.GaveUp}},
-		SealingKey{1, nil}, SealingKey{1, make([]byte, MaxSealingKey+1)},
+		Absent{2, 128}, SealingKey{1, nil}, SealingKey{1, make([]byte, MaxSealingKey+1)},
 		NewsroomVote{Newsroom: clientKey(1)[:31], Name: "Short key"},
 		NewsroomVote{Newsroom: clientKey(1), Name: "\x1b[2J"},
 		NewsroomVote{Newsroom: clientKey(1), Name: "Greedy", Quota: federation.MaxQuota + 1},
@@ -186,6 +186,8 @@ func randomStatement(w *testLedger, r *rand.Rand) Statement {
 		return CommitTags{round, [32]byte{byte(id)}}
 	case 8, 9:
 		return CommitTexts{round, VerdictVote{round, verdict}.Ballot(w.fed.Federation), [32]byte{byte(id)}}
+	case 12:
+		return []Statement{Upgrade{}, Absent{round, 1 << r.IntN(7)}, Absent{round, uint8(r.IntN(128))}}[r.IntN(3)]
 	case 11:
 		return RemovalVote{[32]byte(w.newsrooms[0].Key), id, w.clock.Add(time.Duration(r.IntN(60)) * time.Second)}
 	case 10:

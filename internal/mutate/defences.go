@@ -56,6 +56,9 @@ var defences = []defence{
 	{"simulation/stall", []edit{
 		{"internal/round/vote.go", "if r.everyoneGotIn() && drained() {", "if true {"},
 	}, schedules, "stall: "},
+	{"simulation/absent", []edit{
+		{"internal/ledger/absent.go", "if namers > federation.Faulty {", "if namers > 0 {"},
+	}, schedules, "invariant 4: |progress: "},
 	{"simulation/early-check", []edit{
 		{"internal/factored/reveal.go", "fact + ledger.Fact(k-tally.FirstCheck)", "fact"},
 	}, schedules, "with [56] hashes in its log"},

@@ -218,7 +218,9 @@ func (r *Round) announce() {
 			}
 		}
 		for chunk := range slices.Chunk(submissions, ledger.MaxHoldings) {
-			r.Submit(ledger.Holdings{Round: r.Number, Submissions: chunk})
+			e := ledger.Holdings{Round: r.Number, Submissions: chunk}
+			r.announced = append(r.announced, e)
+			r.Submit(e)
 			r.announcedAt = r.blocks
 		}
 	}

@@ -1,6 +1,7 @@
 package round_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"testing"
@@ -267,6 +268,72 @@ func TestAServerThatLostUploadsDoesNotVouch(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A member's submission is waiting here, and servers 2 to 6 have vouched. Two liars need one honest
+// server to name the seventh in error.
+func TestAServerNamesAPeerAsAbsentOnlyAfterWaitingForIt(t *testing.T) {
+	period := fed.Period
+	for name, c := range map[string]struct {
+		first, last time.Duration // when the seventh vouches, from the deadline
+		lossy       int32
+		named       bool
+		within      time.Duration
+		stillUntil  time.Duration // if set, the log stands still from before the last quarter until so much is left
+	}{
+		"it is down":               {first: period, last: period, named: true, within: period / 10},
+		"it is slow":               {first: -period / 10, last: period * 4 / 10, within: period / 2},
+		"both vouch late":          {first: period / 15, last: period / 10, within: period / 5, stillUntil: period / 8},
+		"it fails after its first": {first: -period / 4, last: period, named: true, within: period * 6 / 10},
+		"it has missed forwards":   {first: -period / 4, lossy: 1, named: true, within: period / 10},
+	} {
+		withServer(t, name, func(s *testServer) {
+			s.log(ledger.Upgrade{}, five...)
+			s.HandleForward(2, s.forward(newSubmission(1, 'a')))
+			s.vouch(true, true, five...)
+			s.Lossy.Store(c.lossy)
+			for toTheEnd, at := range map[bool]time.Duration{false: c.first, true: c.last} {
+				time.AfterFunc(time.Until(s.round.Terms.Deadline)+at, func() { s.Feeds[7] <- &wire.Vouch{ToTheEnd: toTheEnd, Able: true} })
+			}
+			absent, named := ledger.Absent{Round: number, Servers: 1 << 6}, false
+			got, late := s.awaitVote(func(left time.Duration) bool {
+				if !named && s.hasSubmitted(absent) {
+					if named = true; s.hasSubmitted(closeVote) {
+						s.T.Error("it has voted before its Absent is in the log")
+					}
+					s.log(absent, 1)
+				}
+				return c.stillUntil > 0 && silence(period*28/100, c.stillUntil)(left)
+			})
+			if got != closeVote || named != c.named || late > c.within {
+				s.T.Errorf("it voted %#v, %v after the deadline; named: %v", got, late, named)
+			}
+		})
+	}
+}
+
+func (s *testServer) hasSubmitted(want ledger.Statement) (has bool) {
+	s.Do(func() { has = slices.Contains(s.Submitted, want) })
+	return has
+}
+
+// A seed that came by repair may be on no other honest disk, if its client was admitted beside absent servers.
+func TestAServerSaysAuditedOnlyWithItsSeedsOnDisk(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		p := newSubmission(1, 'a')
+		s.DiskFull.Store(true)
+		s.HandleForward(2, s.forward(p))
+		s.admit(p)
+		s.close()
+		go s.round.Locked(func() { s.round.SubmitAudit(nil) })
+		for _, full := range []bool{true, false} {
+			s.DiskFull.Store(full)
+			time.Sleep(2 * time.Second)
+			if s.hasSubmitted(ledger.Audited{Round: number, Hash: sha256.Sum256(nil)}) == full {
+				s.T.Errorf("it has said Audited: %v, with its seeds on disk: %v", full, !full)
+			}
+		}
+	})
 }
 
 func TestAServerWithoutASealingKeySaysSo(t *testing.T) {

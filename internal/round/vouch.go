@@ -1,9 +1,11 @@
 package round
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -101,16 +103,43 @@ func (r *Round) noteSilence() bool {
 func (r *Round) lostUploads() bool {
 	for client, isClient := range r.forwarded {
 		if isClient && !r.IsAdmitted(client) {
-			return r.Peers.LostTo(r.Federation.Period-r.timeLeft()) > federation.Faulty
+			return len(r.lostTo()) > federation.Faulty
 		}
 	}
 	return false
 }
 
+// lostTo returns the peers to which forwards were lost in the round's time.
+func (r *Round) lostTo() []int { return r.Peers.LostTo(r.Federation.Period - r.timeLeft()) }
+
 // everyoneGotIn reports whether five servers could take uploads for as long as that mattered.
 // The last quarter does not matter if this server was there, and no upload is waiting to be admitted.
 func (r *Round) everyoneGotIn() bool {
-	return r.vouched.carried() && (r.vouchedToEnd.carried() || r.vouchedToEnd[r.Self] && !r.holdsUnadmitted())
+	return r.vouched.carried() && (r.vouchedToEnd.carried() || r.nobodyWaits())
+}
+
+// nobodyWaits reports whether this server was there to the end, and saw no upload go unadmitted.
+func (r *Round) nobodyWaits() bool { return r.vouchedToEnd[r.Self] && !r.holdsUnadmitted() }
+
+// vouchersHaveSpoken reports whether all that vouched for the middle half have spoken for the end too.
+func (r *Round) vouchersHaveSpoken() bool {
+	for server, able := range r.vouched {
+		if _, spoken := r.vouchedToEnd[server]; able && !spoken {
+			return false
+		}
+	}
+	return true
+}
+
+// absent names the servers that have not vouched to the end, or have missed forwards and may not know it.
+func (r *Round) absent() ledger.Absent {
+	e, lostTo := ledger.Absent{Round: r.Number}, r.lostTo()
+	for server := 1; server <= federation.Size; server++ {
+		if !r.vouchedToEnd[server] || slices.Contains(lostTo, server) {
+			e.Servers |= 1 << (server - 1)
+		}
+	}
+	return e
 }
 
 func (r *Round) holdsUnadmitted() bool {

@@ -3,6 +3,7 @@ package round
 import (
 	"context"
 	"crypto/sha256"
+	"slices"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -62,6 +63,11 @@ const auditFile = "audit"
 // result and their seeds, any five honest servers must be able to open the tags, through any
 // restart. So the result is empty if they can work it out again from the seeds.
 func (r *Round) SubmitAudit(result []byte) (err error) {
+	// A submission that was admitted beside absent servers may be on fewer honest disks than that takes.
+	held, _ := r.Lookup(slices.Concat(r.Buckets...))
+	if err = r.saveHeld(r.Alive, held); err != nil {
+		return err
+	}
 	if len(result) > 0 {
 		if err = r.write(auditFile, result); err != nil {
 			return err

@@ -125,6 +125,9 @@ func (w *testCluster) checkEnd() {
 	last := w.rounds[w.calmRound]
 	w.require(last.Verdict.Outcome != record.GaveUp && last.Verdict.Outcome != record.Stalled,
 		"progress: round %d was abandoned in the calm", w.calmRound)
+	for _, server := range w.round(w.calmRound).absent() {
+		w.require(w.servers[server-1].fault != honest, "progress: honest server %d was counted as absent in the calm", server)
+	}
 	for _, c := range w.clients {
 		if c.hostile {
 			continue

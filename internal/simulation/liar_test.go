@@ -196,11 +196,13 @@ func (r *serverRun) submitFalseStatements() {
 		}
 		real := oneOf(w, rounds...).Number
 		n := oneOf(w, real, real, real, real+2, real-2, 1<<64-1)
-		switch oneOf(w, "holdings", "holdings", "close", "vote", "give up", "published", "key", "motion", "opened", "void", "audited") {
+		switch oneOf(w, "holdings", "holdings", "close", "vote", "give up", "published", "key", "motion", "opened", "void", "audited", "absent") {
 		case "holdings":
 			r.submitUnchecked(ledger.Holdings{Round: n, Submissions: w.falseHoldings(real)})
 		case "close":
 			r.submitUnchecked([]ledger.Statement{ledger.Close{Round: n}, ledger.Stall{Round: n}}[n%2])
+		case "absent": // liars name the same servers, so as to add up
+			r.submitUnchecked(ledger.Absent{Round: n, Servers: []uint8{127, 3, 96}[n%3]})
 		case "vote":
 			r.submitUnchecked(w.falseVote(ledger.VerdictVote{Round: n, Verdict: w.round(real).vote}))
 		case "give up":

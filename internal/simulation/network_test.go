@@ -222,8 +222,8 @@ func (l fakePeers) Push(to int, send func(wire.Sender) error) bool {
 	return true
 }
 
-// LostTo notices no loss, so that the schedules' lossy rounds are played to their end.
-func (l fakePeers) LostTo(time.Duration) int { return 0 }
+// LostTo notices only the losses that a script names, so that the schedules' lossy rounds are played to their end.
+func (l fakePeers) LostTo(time.Duration) []int { return l.w.lostTo[l.number] }
 
 func (l fakePeers) Unconfirmed() time.Duration  { return l.w.backlog }
 func (l fakePeers) Backlog() time.Duration      { return l.w.backlog }

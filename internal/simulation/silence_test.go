@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -17,9 +18,15 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// censor has servers 6 and 7 keep some clients out, while server 5 is down.
-func (w *testCluster) censor(down time.Duration, out func(client uint32) bool) {
-	w.servers[4].crash(down)
+// censor has servers 6 and 7 try to keep some clients out, while server 5 is down.
+func (w *testCluster) censor(out func(client uint32) bool) {
+	w.servers[4].gone = true
+	w.servers[4].crash(0)
+	w.leaveOut(out)
+}
+
+// leaveOut has servers 6 and 7 leave some clients out of their holdings.
+func (w *testCluster) leaveOut(out func(client uint32) bool) {
 	w.edits = func(r *serverRun, statement ledger.Statement) (withheld bool) {
 		e, ok := statement.(ledger.Holdings)
 		if !ok || r.number < 6 {
@@ -94,37 +101,126 @@ func TestARoundIsNotThinnedByPortsThatGoSilentAfterItsFirstOffer(t *testing.T) {
 	})
 }
 
-// thinRound has three servers keep some of 28 clients out of a round, after so many stalled rounds.
-// The round must abort, in one of the ways given.
-func thinRound(t *testing.T, stalls int, keptOut uint32, want ...record.Outcome) {
-	playQuiet(t, "two censors beside a server that is down", federation.Factored, 28, 2, func(w *testCluster) {
-		last := 3 + stalls
-		w.drops = func(_, _ int, m wire.Message) bool { _, vouch := m.(*wire.Vouch); return vouch }
-		for n := 3; n < last; n++ {
-			w.awaitRound(n)
-		}
-		w.runUntil(latest(w.now, w.rounds[last].Terms.Deadline))
-		w.censor(2*period, func(client uint32) bool { return client <= keptOut })
-		w.awaitRound(last)
-		w.drops = nil
-		v := w.awaitRound(last + 1)
-		w.require(slices.Contains(want, v.Outcome), "stall: the round is %v, with %d of 28", v.Outcome, v.Participants)
+// stallRounds has so many rounds stall, from round 4 on. It calls then at the deadline of the last,
+// or else of round 3, and returns the verdict on the round after.
+func (w *testCluster) stallRounds(stalls int, then func()) record.Verdict {
+	last := 3 + stalls
+	w.drops = func(_, _ int, m wire.Message) bool { _, vouch := m.(*wire.Vouch); return vouch }
+	for n := 3; n < last; n++ {
+		w.awaitRound(n)
+	}
+	w.runUntil(latest(w.now, w.rounds[last].Terms.Deadline))
+	then()
+	w.awaitRound(last)
+	w.drops = nil
+	return w.awaitRound(last + 1)
+}
+
+// wantEveryone waits for round 4, which must be published with all the honest clients.
+func (w *testCluster) wantEveryone(honest int) {
+	v := w.awaitRound(4)
+	w.require(v.Outcome == record.Published && v.Participants >= honest, "stall: the round is %v, with %d of %d", v.Outcome, v.Participants, honest)
+}
+
+func TestTwoCensorsBesideAServerThatIsDownKeepNobodyOut(t *testing.T) {
+	slowtest.Mark(t)
+	for keptOut, kind := range map[uint32]federation.Tables{6: federation.Whole, 24: federation.Factored} {
+		playQuiet(t, fmt.Sprint(keptOut), kind, 28, 2, func(w *testCluster) {
+			w.censor(func(client uint32) bool { return client <= keptOut })
+			w.wantEveryone(28)
+		})
+	}
+}
+
+// The third server gets no uploads and does not notice. It vouches, and then fails.
+func TestCensorsGainNothingByAServerThatFailsAfterItHasVouched(t *testing.T) {
+	slowtest.Mark(t)
+	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+		w.servers[4].noClients = true
+		w.drops = func(_, to int, m wire.Message) bool { return to == 5 && hasClientSeeds(m) }
+		w.leaveOut(func(client uint32) bool { return client <= 2 })
+		w.runUntil(w.rounds[4].Terms.Deadline.Add(-period / 10))
+		w.servers[4].gone = true
+		w.servers[4].crash(0)
+		w.wantEveryone(8)
 	})
 }
 
-func TestARoundThatServersHaveThinnedALittleIsNotOpened(t *testing.T) {
+func TestCensorsGainNothingByAServerThatMissesForwards(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "thin-by-a-quarter")
-	thinRound(t, 0, 6, record.Stalled, record.TooFew)
+	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+		w.servers[4].noClients = true
+		w.drops = func(_, to int, m wire.Message) bool { _, forward := m.(*wire.Forward); return forward && to == 5 }
+		w.lostTo = map[int][]int{1: {5}, 2: {5}, 3: {5}, 4: {5}}
+		w.leaveOut(func(client uint32) bool { return client <= 2 })
+		w.wantEveryone(8)
+	})
 }
 
-func TestARoundThatServersHaveThinnedIsNotCalledTooFew(t *testing.T) {
+// The log needs the censors' votes, so they can leave any statement out of its blocks.
+func TestCensorsWhoChooseTheBlocksKeepNobodyOut(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "too-few-by-servers")
-	thinRound(t, 0, 24, record.Stalled)
+	isTarget := func(m receipt.SubmissionID) bool { return m.Client == 1 }
+	for name, refuses := range map[string]func(from int, e ledger.Statement) bool{
+		"one server's holdings": func(from int, e ledger.Statement) bool {
+			h, ok := e.(ledger.Holdings)
+			return ok && from == 4 && slices.ContainsFunc(h.Submissions, isTarget)
+		},
+		"who is absent": func(from int, e ledger.Statement) bool { _, ok := e.(ledger.Absent); return ok && from > 2 },
+	} {
+		playQuiet(t, name, federation.Factored, 8, 2, func(w *testCluster) {
+			w.censor(func(client uint32) bool { return client == 1 })
+			until := w.rounds[4].Terms.Deadline.Add(period)
+			w.keptFromBlocks = func(s ledger.Signed) bool { return w.now.Before(until) && refuses(s.From, s.Statement) }
+			w.wantEveryone(8)
+		})
+	}
+}
+
+// Members deal good packets to only some servers. Two liars say that they hold those, serve no seed,
+// and name honest servers as absent. One honest server is slow to vouch.
+func TestLiarsAndMembersCannotAbortARoundByWhoIsAbsent(t *testing.T) {
+	slowtest.Mark(t)
+	for name, silent := range map[string]func(from int, m *wire.Vouch) bool{
+		"both vouch":    func(int, *wire.Vouch) bool { return false },
+		"one is silent": func(from int, m *wire.Vouch) bool { return from == 7 && m.ToTheEnd },
+		"both are":      func(from int, _ *wire.Vouch) bool { return from >= 6 },
+	} {
+		playQuiet(t, name, federation.Factored, 10, 2, func(w *testCluster) {
+			w.drops = func(from, _ int, m wire.Message) bool {
+				vouch, isVouch := m.(*wire.Vouch)
+				_, isSeeds := m.(*wire.Held)
+				return isVouch && silent(from, vouch) || isSeeds && from >= 6
+			}
+			terms := w.rounds[4].Terms
+			w.servers[4].skew = -period / 5
+			for _, liar := range w.servers[5:] {
+				liar.run.submitUnchecked(ledger.Absent{Round: 4, Servers: 0b11111})
+			}
+			for i, member := range w.clients[:4] { // its packets are good for 1 to 4 honest servers
+				member.restart(2 * period)
+				member.hostile = true
+				u := &upload{client: member}
+				draft := w.kind.forge(u, 4, terms, false)
+				u.Submission, u.roots, u.seeds = draft.Seal(terms.SealingKeys), draft.Roots, draft.Seeds
+				w.recordUpload(u)
+				spoilt := []int{1, 2, 3, 4}[i:]
+				w.at(terms.Deadline.Add(-time.Second), func() { member.upload(u, spoilt, federation.Size) })
+			}
+			w.wantEveryone(6)
+			w.require(w.now.Sub(terms.Deadline) < period*2/3, "progress: the round is out %v after its deadline", w.now.Sub(terms.Deadline))
+		})
+	}
 }
 
 func TestTheUsualCrowdOutlastsTwentyStalledRounds(t *testing.T) {
 	slowtest.Mark(t)
-	thinRound(t, 20, 24, record.Stalled, record.TooFew)
+	playQuiet(t, "the network keeps 24 out", federation.Factored, 28, 2, func(w *testCluster) {
+		v := w.stallRounds(20, func() {
+			for _, c := range w.clients[:24] {
+				c.restart(2 * period)
+			}
+		})
+		w.require(v.Outcome == record.TooFew && v.Participants == 4, "stall: the round is %v, with %d of 28", v.Outcome, v.Participants)
+	})
 }

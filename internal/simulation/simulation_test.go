@@ -44,7 +44,7 @@ var coverageGoals = []string{
 	"restarted at a write", "restarted at an entry", "restarted at whole claims", "restarted at whole tags", "restarted at whole texts",
 	"too few contributions", "committed to a false product share", "committed last", "withheld a product share",
 	"voided", "confirmed against votes to void", "took a confirmed record",
-	"took a snapshot", "took a sum", "took a record", "repaired", "fetched a bucket's sums",
+	"admitted beside absent servers", "took a snapshot", "took a sum", "took a record", "repaired", "fetched a bucket's sums",
 	"caught a false share", "caught a false verdict", "caught a false receipt", "caught a false cosignature",
 	"caught a false repair", "caught a false sum", "caught a false round", "caught a false request",
 }

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -125,21 +123,9 @@ func TestAFallenCrowdIsNotOpenedAndRoundsComeAgain(t *testing.T) {
 	}
 	const few, small, full = "too_few 4", "published 4", "published 28"
 	for _, kind := range tables {
-		playQuiet(t, "two censors beside a server that is down", kind, 28, 2, func(w *testCluster) {
-			w.servers[4].gone = true
-			w.servers[4].crash(0)
-			w.edits = func(r *serverRun, statement ledger.Statement) (withheld bool) {
-				e, ok := statement.(ledger.Holdings)
-				if !ok || r.number < 6 {
-					return false
-				}
-				e.Submissions = slices.DeleteFunc(slices.Clone(e.Submissions), func(m receipt.SubmissionID) bool {
-					return m.Client > 4 && m.Client <= 28
-				})
-				if len(e.Submissions) > 0 {
-					r.submitUnchecked(e)
-				}
-				return true
+		playQuiet(t, "most clients leave", kind, 28, 2, func(w *testCluster) {
+			for _, c := range w.clients[4:] {
+				c.restart(10 * period)
 			}
 			w.wantRounds(few, few, few, small, small)
 		})

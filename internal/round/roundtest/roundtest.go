@@ -41,7 +41,7 @@ type Host struct {
 	DiskFull atomic.Bool
 	// OtherWriteFails is what Failing returns.
 	OtherWriteFails atomic.Bool
-	// Lossy is to how many peers pushes are said to have been lost.
+	// Lossy is to how many peers pushes are said to have been lost, from server 7 down.
 	Lossy          atomic.Int32
 	UnconfirmedFor atomic.Int64 // the age of the oldest push that the peers have yet to deal with
 
@@ -136,7 +136,7 @@ func (h *Host) Submit(statement []byte) {
 
 // The peers.
 
-func (h *Host) LostTo(time.Duration) int    { return int(h.Lossy.Load()) }
+func (h *Host) LostTo(time.Duration) []int  { return []int{7, 6, 5}[:h.Lossy.Load()] }
 func (h *Host) Unconfirmed() time.Duration  { return time.Duration(h.UnconfirmedFor.Load()) }
 func (h *Host) Backlog() time.Duration      { return 0 }
 func (h *Host) RoundTrip(int) time.Duration { return 0 }

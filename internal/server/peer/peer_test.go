@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -181,12 +182,12 @@ func TestALostPushIsNoticed(t *testing.T) {
 		l := links(t, 1, address)
 		go l.stream(t.Context(), 2, 0)
 		l.Push(2, func(conn wire.Sender) error { return conn.Send(&wire.Forward{}) })
-		for began := time.Now(); l.LostTo(time.Hour) != 1; time.Sleep(time.Millisecond) {
+		for began := time.Now(); !slices.Equal(l.LostTo(time.Hour), []int{2}); time.Sleep(time.Millisecond) {
 			if time.Since(began) > time.Minute {
 				t.Fatalf("a push to %s was lost without notice", address)
 			}
 		}
-		if l.LostTo(0) != 0 {
+		if l.LostTo(0) != nil {
 			t.Error("an earlier loss still counts")
 		}
 	}

@@ -85,11 +85,11 @@ func (l *Links) RoundTrip(to int) time.Duration {
 	return time.Duration(l.peers[to-1].roundTrip.Load())
 }
 
-// LostTo returns to how many peers a push has been lost, or may have been, in the last d.
-func (l *Links) LostTo(d time.Duration) (peers int) {
+// LostTo returns the peers to which a push has been lost, or may have been, in the last d.
+func (l *Links) LostTo(d time.Duration) (peers []int) {
 	for i := range l.peers {
 		if at := l.peers[i].lastLoss.Load(); at != nil && time.Since(*at) < d {
-			peers++
+			peers = append(peers, i+1)
 		}
 	}
 	return peers
