@@ -49,6 +49,7 @@ func vectorBlocks(fed *federationtest.Federation) [][]Signed {
 		slices.Concat(from(Audited{4, [32]byte{5}}, five...), from(GiveUp{4}, five...), from(VoidVote{4}, 3)),
 		from(Upgrade{}, 6, 7),
 		from(Upgrade{}, 1, 2, 3),
+		from(Absent{5, 0b1000000}, 1, 2, 3),
 	}
 }
 

@@ -136,7 +136,7 @@ func TestABurstOfMembersLosesNoForwardToAnHonestPeer(t *testing.T) {
 			}
 		}
 	}
-	if lost := l.LostTo(time.Hour); lost > 0 {
+	if lost := len(l.LostTo(time.Hour)); lost > 0 {
 		t.Errorf("forwards to %d honest peers were dropped", lost)
 	}
 }
