@@ -67,6 +67,8 @@ func TestAConfirmedRoundIsSignedByServersThatCannotOpenIt(t *testing.T) {
 	for seed := 1; seed <= 5; seed += 2 {
 		playScript(t, seed, func(w *testCluster) {
 			w.commitFalseHashes()
+			// Each liar has one Opened, and must not spend it on a random lie.
+			w.keptFromBlocks = func(s ledger.Signed) bool { e, ok := s.Statement.(ledger.Opened); return ok && e.Hash == [32]byte{1} }
 			w.drops = func(_, _ int, m wire.Message) bool { return w.opensTexts(m) }
 			stuck := w.awaitVerdictWithPosts()
 			w.drops = func(from, to int, m wire.Message) bool {
