@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -310,6 +311,25 @@ func TestAServerNamesAPeerAsAbsentOnlyAfterWaitingForIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Beside a server that is down, two liars can leave a server's holdings out of every block.
+func TestAServerVotesOnlyOnceItsHoldingsAreInTheLog(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		p := newSubmission(1, 'a')
+		s.HandleForward(2, s.forward(p))
+		s.Waiting.Store(1)
+		s.vouch(true, true, 2, 3, 4, 5, 6, 7)
+		got, late := s.awaitVote(func(left time.Duration) bool {
+			if left < -fed.Period/2 {
+				s.log(ledger.Holdings{Round: number, Submissions: []receipt.SubmissionID{p.submissionID()}}, 1)
+			}
+			return false
+		})
+		if got != closeVote || late < fed.Period/2 {
+			s.T.Errorf("it voted %#v, %v after the deadline", got, late)
+		}
+	})
 }
 
 func (s *testServer) hasSubmitted(want ledger.Statement) (has bool) {

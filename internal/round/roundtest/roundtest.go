@@ -44,6 +44,8 @@ type Host struct {
 	// Lossy is to how many peers pushes are said to have been lost, from server 7 down.
 	Lossy          atomic.Int32
 	UnconfirmedFor atomic.Int64 // the age of the oldest push that the peers have yet to deal with
+	// Waiting is what Queued returns.
+	Waiting atomic.Int32
 
 	Mu      sync.Mutex // guards the fields below
 	Ledger  *ledger.Ledger
@@ -127,7 +129,7 @@ func (f SendFunc) Close() error              { return nil }
 
 func (h *Host) View(f func(*ledger.Ledger)) { h.Do(func() { f(h.Ledger) }) }
 func (h *Host) CaughtUp() bool              { return true }
-func (h *Host) Queued() int                 { return 0 }
+func (h *Host) Queued() int                 { return int(h.Waiting.Load()) }
 
 func (h *Host) Submit(statement []byte) {
 	signed := must.Get(ledger.Parse(h.Fed.Federation, statement))
