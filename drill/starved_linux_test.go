@@ -7,26 +7,26 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/drill/workload"
-	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
-// In starved, a server runs on all the cores for part of the time. In the other two it has one thread
-// of Go code, as on a small machine, and so its work queues.
+// Under a cgroup's quota of less than two cores, Go takes two threads. It cannot see the drill's quota,
+// so it is told. With one thread a server is as on a small machine, and all its work queues.
 func TestOverload(t *testing.T) {
-	t.Run("starved", func(t *testing.T) {
-		playOne(t, "starved", "workloads/standard/starved.json", federation.Factored, heldToLimits)
-	})
-	for _, name := range []string{"starve", "starve-restart"} {
+	for _, test := range []struct {
+		folder, name string
+		threads      int
+	}{{"standard", "starved", 2}, {"tests", "starve", 1}, {"tests", "starve-restart", 1}} {
+		name := test.name
 		t.Run(name, func(t *testing.T) {
 			wanted(t, name)
 			server := filepath.Join(t.TempDir(), "server")
-			script := fmt.Sprintf("#!/bin/sh\nGOMAXPROCS=1 exec '%s' \"$@\"\n", localnettest.Binary(t, "lanternwall-drill"))
+			script := fmt.Sprintf("#!/bin/sh\nGOMAXPROCS=%d exec '%s' \"$@\"\n", test.threads, localnettest.Binary(t, "lanternwall-drill"))
 			if err := os.WriteFile(server, []byte(script), 0o700); err != nil {
 				t.Fatal(err)
 			}
-			w := must.Get(workload.Load(filepath.Join("workloads", "tests", name+".json")))
+			w := must.Get(workload.Load(filepath.Join("workloads", test.folder, name+".json")))
 			playWith(t, name, w, []string{server, server}, heldToLimits)
 		})
 	}

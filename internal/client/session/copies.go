@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -157,26 +158,28 @@ func (c *copyFinder) ask() {
 	if !waiting || c.servers.entry == nil {
 		return
 	}
-	r := c.schedule.round(round)
-	if c.hasBuilt && c.schedule.next == c.nextInTurn() && !c.clock.due(r.learnedAt.Add(c.longTimeout)) && !c.clock.due(c.schedule.cutOffOf(r)) {
+	if c.hasBuilt && c.schedule.next == c.nextInTurn() && !c.clock.due(c.clock.local(c.schedule.round(round).uploadAt)) {
 		return // the one round that the client has missed may be about to abort
 	}
 	isAwaited := func(p *peer) bool {
 		return p.link != nil && !p.link.hasStatus() && !c.clock.due(p.link.openedAt.Add(c.shortTimeout))
 	}
 	agreeing := max(c.countClearing(round), c.servers.count(c.reportsCopy))
-	for _, p := range c.servers.peers {
+	// The entry is asked last, and not while others may yet answer. A busy server is slow to take a client back.
+	entry := c.servers.entry.peer
+	others := slices.DeleteFunc(slices.Clone(c.servers.peers), func(p *peer) bool { return p == entry })
+	for _, p := range append(others, entry) {
 		if agreeing+c.servers.count(isAwaited) >= MinAgreeing {
 			return
 		}
-		if c.clears(p, round) || c.reportsCopy(p) || !c.mayAsk(p) {
+		if c.clears(p, round) || c.reportsCopy(p) || !c.mayAsk(p) || p == entry && c.servers.count(c.servers.isQueuedAt) > 0 {
 			continue
 		}
 		if p.link != nil {
 			c.servers.hangUp(p.link) // a server sends no new Status for a new round
 		}
 		*c.askAt.of(p) = c.clock.after(c.jitter.between(c.longTimeout, 2*c.longTimeout))
-		c.servers.dial(p, agreeing+c.servers.count(func(q *peer) bool { return q.link.isNeededSoon() }) >= MinAgreeing)
+		c.servers.dial(p, false) // no round is open to the client without it
 	}
 }
 

@@ -113,3 +113,13 @@ func TestOnlyAStalledEntryIsWaitedFor(t *testing.T) {
 		t.Errorf("it has %d links", s.links())
 	}
 }
+
+// The entry's Status is too old to clear a round, and no other server gets round to a handshake.
+func TestAskingAboutCopiesDoesNotCostTheEntry(t *testing.T) {
+	s := start()
+	entry := s.servers.entry
+	s.unused = 3
+	if s.advance(3 * s.longTimeout); !entry.isOpen() || s.links() < 1+MinAgreeing {
+		t.Errorf("it has %d links, and the entry's is open: %v", s.links(), entry.isOpen())
+	}
+}
