@@ -23,8 +23,8 @@ Nor would it help when five clocks share one wrong source.
 - Up to two rounds are aborted, and their posts are sent again.
 - A record is never dated before its deadline. So the aborted rounds can have dates in the future, and the dates then go back.
 - A jump of under 30 s is waited out.
-- If five clocks are far behind, the ledger now follows them, where it used to wait. The rounds have wrong dates meanwhile, and an operator's vote that had lapsed could be replayed. Three such clocks and two liars can do that too. It is marked `clocks-behind`.
-  Remembering the latest time would not help. After clocks that were ahead, it would refuse every true vote.
+- If five clocks are far behind, the ledger now follows them, where it used to wait. The rounds have wrong dates meanwhile. Three such clocks and two liars can do that too.
+  At first an operator's vote that had lapsed could then be replayed. That is [bug 152](bug-152-lapsed-votes.md).
 
 ## Test
 

@@ -79,4 +79,4 @@ The review of b1f8cdc suspected these by reading, and had no test for them.
 ## Load
 
 - A hostile proposer can move the deadline about 4 s earlier. True: see [bug 135](bug-135-early-close.md).
-- The first era does not wait for seven keys, which is a race at founding. Not looked at yet.
+- The first era does not wait for seven keys. It was true, and is [bug 153](bug-153-founding-race.md).

@@ -98,6 +98,18 @@ func (l *Ledger) LogTime(t time.Time) time.Time {
 	return time.Unix(t.Unix()+int64(l.offset/1000), int64(t.Nanosecond())+int64(l.offset%1000)*1e6)
 }
 
+// VoteLead returns how far the time by which operators' votes lapse is ahead of the ledger's. That time is the
+// log's, which is never set back, so no vote that has lapsed can count again.
+func (l *Ledger) VoteLead() (milliseconds int64) {
+	if !l.Upgraded() {
+		return 0
+	}
+	return int64(l.offset)
+}
+
+// voteTime returns the time by which operators' votes lapse.
+func (l *Ledger) voteTime() time.Time { return time.UnixMilli(l.now.UnixMilli() + l.VoteLead()) }
+
 // ClockVote returns the vote of a server whose clock shows t, and whether to submit it.
 func (l *Ledger) ClockVote(server int, t time.Time) (vote ClockVote, due bool) {
 	vote = ClockVote{l.offset, time.UnixMilli(t.UnixMilli()).UTC(), l.now.Add(clockVoteLife)}

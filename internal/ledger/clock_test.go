@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -163,8 +162,8 @@ func TestOnlyALaterClockVoteReplacesAPendingOne(t *testing.T) {
 
 // Three operators' votes lapse. Three clocks then fall back, and two liars add their own and replay the votes.
 func TestALapsedVoteStaysLapsedWhenClocksFallBack(t *testing.T) {
-	knownbug.Mark(t, "clocks-behind")
 	w := openedLedger(t, federationtest.Options{}, 3)
+	w.submit(Upgrade{}, five...)
 	then := w.clock
 	change, _ := w.changeVote(7)
 	w.submit(change, 1, 2, 3)
@@ -174,5 +173,47 @@ func TestALapsedVoteStaysLapsedWhenClocksFallBack(t *testing.T) {
 	w.submit(change, 1, 2, 3, 6, 7)
 	if _, carried := w.Succession(); carried {
 		t.Error("lapsed votes have carried a change")
+	}
+}
+
+func TestOperatorsCanVoteAfterTheTimeIsSetBack(t *testing.T) {
+	for _, upgraded := range []bool{false, true} { // an older program's votes were in the ledger's time
+		w, now := ledgerAhead(t)
+		if upgraded {
+			w.submit(Upgrade{}, five...)
+		}
+		w.submit(w.clockVote(now), five...)
+		change, _ := w.changeVote(7)
+		if change.Expires = now.Add(time.Hour); upgraded {
+			w.submit(change, five...)
+			change.Expires = change.Expires.Add(time.Duration(w.VoteLead()) * time.Millisecond)
+		}
+		w.submit(change, 1, 2, 3, 4)
+		if _, carried := w.Succession(); carried || len(w.ChangeMotions()) != 1 {
+			t.Fatalf("upgraded is %v: carried is %v, and the motions are %v", upgraded, carried, w.ChangeMotions())
+		}
+		w.clock = w.LogTime(now.Add(time.Hour))
+		if w.Apply(w.clock, nil); len(w.ChangeMotions()) > 0 {
+			t.Errorf("upgraded is %v: the votes last over an hour", upgraded)
+		}
+	}
+}
+
+// Two liars propose a block with their own keys and three others. Without them, no round could then admit anyone.
+func TestTheFoundingWaitsForAllSevenKeys(t *testing.T) {
+	for _, lastTwoCome := range []bool{true, false} {
+		w := newTestLedger(t, federationtest.Options{})
+		w.submit(Upgrade{}, five...)
+		if w.submit(SealingKey{1, []byte{1}}, five...); len(w.Rounds()) > 0 {
+			t.Fatal("it has opened with five keys")
+		}
+		if lastTwoCome {
+			w.submit(SealingKey{1, []byte{1}}, seven...)
+		} else {
+			w.Apply(w.clock.Add(max(minKeyWait, w.fed.Period)), nil)
+		}
+		if len(w.Rounds()) == 0 {
+			t.Error("it has not opened")
+		}
 	}
 }

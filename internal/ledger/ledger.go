@@ -136,9 +136,9 @@ func (l *Ledger) Apply(blockTime time.Time, statements []Signed) {
 	if t := time.UnixMilli(blockTime.UnixMilli() - int64(l.offset)).UTC(); t.After(l.now) && !l.Frozen() {
 		l.now = t
 	}
-	l.newsroomVotes.expire(l.now)
-	l.removalVotes.expire(l.now)
-	l.changeVotes.expire(l.now)
+	l.newsroomVotes.expire(l.voteTime())
+	l.removalVotes.expire(l.voteTime())
+	l.changeVotes.expire(l.voteTime())
 	l.clockVotes.expire(l.now)
 	l.beginCountingAudits(statements)
 	l.countUpgrades(statements)

@@ -224,7 +224,7 @@ func (m NewsroomVote) check(l *Ledger, from int) error {
 	if known {
 		current = l.newsrooms[i].Version
 	}
-	switch err := l.newsroomVotes.check(m, from, l.now); {
+	switch err := l.newsroomVotes.check(m, from, l.voteTime()); {
 	case m.Version != current+1:
 		return errors.New("another motion on this newsroom has carried meanwhile; look at the newsrooms and vote again")
 	case err != nil:

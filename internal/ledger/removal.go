@@ -114,7 +114,7 @@ func (l *Ledger) removalTarget(e RemovalVote) (uint32, bool) {
 
 func (e RemovalVote) check(l *Ledger, from int) error {
 	member, exists := l.removalTarget(e)
-	switch err := l.removalVotes.check(e, from, l.now); {
+	switch err := l.removalVotes.check(e, from, l.voteTime()); {
 	case !exists:
 		return errors.New("nobody has joined with that invitation: check its number with the newsroom, which can cancel an unused one by itself")
 	case l.clients[member].ban != 0:

@@ -17,7 +17,7 @@ import (
 const (
 	// maxPendingChanges is how many votes for changes one server can have pending.
 	maxPendingChanges = 8
-	// minKeyWait is the shortest time that a later era waits for the last two sealing keys. The
+	// minKeyWait is the shortest time that an era waits for the last two sealing keys. The
 	// era waits a period if that is longer, so that a server has time to restart: a server
 	// whose key is not in the first terms holds nothing for two rounds.
 	minKeyWait = 5 * time.Second
@@ -100,7 +100,7 @@ func (h *eraChange) serialize(c *coder.Coder, fed *federation.Federation) {
 }
 
 func (e ChangeVote) check(l *Ledger, from int) error {
-	switch err := l.changeVotes.check(e, from, l.now); {
+	switch err := l.changeVotes.check(e, from, l.voteTime()); {
 	case l.succession != nil:
 		return errors.New("another change has carried: vote again once `lanternwall status` shows the next era")
 	case len(l.rounds) == 0:
@@ -196,7 +196,8 @@ func (l *Ledger) readyToOpen(haveKeys serverSet) bool {
 	if l.keyQuorumAt.IsZero() {
 		l.keyQuorumAt = l.now
 	}
-	return l.fed.Era() == 0 || haveKeys.size() == federation.Size ||
+	// Older programs did not wait at the founding.
+	return l.fed.Era() == 0 && !l.Upgraded() || haveKeys.size() == federation.Size ||
 		l.now.Sub(l.keyQuorumAt) >= max(minKeyWait, l.fed.Period)
 }
 

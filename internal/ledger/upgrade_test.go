@@ -49,7 +49,7 @@ func TestAnUpgradeBeforeTheOpeningCoversTheFirstRound(t *testing.T) {
 	w := newTestLedger(t, factored)
 	w.submit(Upgrade{}, 1, 2, 3)
 	w.restore()
-	if w.submit(SealingKey{1, []byte("key")}, five...); !w.round(2).FitsMembers {
+	if w.submit(SealingKey{1, []byte("key")}, seven...); !w.round(2).FitsMembers {
 		t.Error("round 2 has the old rule")
 	}
 }

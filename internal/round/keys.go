@@ -35,7 +35,8 @@ func (h *Host) rotateKeys(ctx context.Context, keys Keyring) {
 	type attempt struct{ serial, round uint64 }
 	var submitted attempt
 	h.Until(ctx, &h.hostChanged, func() bool {
-		if !h.Log.CaughtUp() {
+		// Only an upgraded ledger waits for all seven keys at the founding.
+		if !h.Log.CaughtUp() || len(h.ledgerRounds()) == 0 && !h.upgraded() {
 			return false
 		}
 		k := h.ownKeys()

@@ -42,4 +42,7 @@ func TestStatusNamesWrongClocksAndPostsComeOutAfterThem(t *testing.T) {
 	g.waitForAllKeys()
 	source.save(1, source.build("afterwards", nil))
 	wantPosts(t, g.finishRound(), "afterwards")
+	if lead := time.Duration(g.status(7).VoteLead) * time.Millisecond; lead < 364*24*time.Hour {
+		t.Errorf("operators are told to put their votes %v later", lead)
+	}
 }

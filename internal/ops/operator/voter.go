@@ -57,7 +57,9 @@ func (v voter) checkReady() error {
 }
 
 // expiry returns when a vote that is cast now should expire.
-func (v voter) expiry() time.Time { return v.status.Time.Add(voteLifetime) }
+func (v voter) expiry() time.Time {
+	return time.UnixMilli(v.status.Time.Add(voteLifetime).UnixMilli() + v.status.VoteLead)
+}
 
 // A progressFunc reads a server's status. Once that server's vote is in the log, or is no longer
 // needed, it returns true and a sentence on where the motion stands.

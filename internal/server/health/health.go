@@ -57,6 +57,9 @@ type Status struct {
 
 	LogAheadSeconds int64 `json:"log_ahead_seconds,omitempty"` // of this server's clock, if that is over ledger.MaxClockLead
 
+	// VoteLead is how many milliseconds a vote's expiry must be put later, once the ledger's time has been set back.
+	VoteLead int64 `json:"vote_lead_ms,omitempty"`
+
 	ListensAt string `json:"listens_at,omitempty"` // for clients
 	Announces string `json:"announces,omitempty"`  // the address that clients are told
 
@@ -104,7 +107,7 @@ func (s *Status) SetMembers(newsrooms []ledger.Newsroom, motions []ledger.Newsro
 		s.Newsrooms = append(s.Newsrooms, Newsroom{n, more})
 	}
 	for i := range motions {
-		motions[i].Expires = Encodable(motions[i].Expires)
+		motions[i].Expires = Encodable(time.UnixMilli(motions[i].Expires.UnixMilli() - s.VoteLead).UTC())
 	}
 	s.NewsroomMotions, s.Removed = motions, removed[max(len(removed)-MaxRemoved, 0):]
 }
