@@ -29,6 +29,50 @@ func TestPausedServersCostNoRoundAtShortPeriods(t *testing.T) {
 	}
 }
 
+// A server whose port has gone silent vouches for the round, so the client must find one that has not.
+func TestOnePortThatAnswersIsEnough(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	silent, censor := serverBehaviour{paused: true}, serverBehaviour{withhold: true}
+	for name, first := range map[string][]serverBehaviour{
+		"six are silent":           {silent, silent, silent, silent, silent, silent},
+		"two censors, and silence": {censor, censor, silent, silent},
+		"silence, and two censors": {silent, censor, censor},
+	} {
+		for seed := range 3 * seeds() {
+			order := firstInOrder(t, seed, len(first))
+			factored.simulate(t, period, seed, func(w *testFederation) {
+				w.run()
+				w.until(4, 0.05)
+				for i, behaviour := range first {
+					w.set(behaviour, order[i])
+				}
+				w.until(4, 1)
+				if offers, uploads, admitted := w.traffic(4); !admitted {
+					t.Errorf("%s, seed %d: missed the round, with offers %v and uploads %v", name, seed, offers, uploads)
+				}
+			})
+		}
+	}
+}
+
+// Overloaded servers seem silent too.
+func TestAClientAsksEveryServerOnceUntilItGetsIn(t *testing.T) {
+	t.Parallel()
+	factored.simulate(t, period, 1, func(w *testFederation) {
+		w.run()
+		for i, c := range []struct{ silent, asksAll bool }{{true, true}, {true, false}, {}, {true, true}} {
+			round := uint64(4 + i)
+			w.until(round, 0.05)
+			w.set(serverBehaviour{ignoresOffers: c.silent}, everyone...)
+			w.until(round, 1)
+			if offers, _, _ := w.traffic(round); (len(offers) >= len(everyone)) != c.asksAll {
+				t.Errorf("round %d had offers %v", round, offers)
+			}
+		}
+	})
+}
+
 // Two censors use up their turns, and the honest servers then decline for a second. A censor
 // that is asked again says nothing. It must not get the rest of the round.
 func TestACensorGetsNoSecondTurn(t *testing.T) {

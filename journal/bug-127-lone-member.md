@@ -1,6 +1,6 @@
 # Two liars and one member could abort every second round
 
-A reviewer of [bug 27](bug-27-thin-round.md)'s fix suspected it, and a reviewer of [bug 102](bug-102-lost-forwards.md)'s showed it in the simulation. It was not shown with real servers. **It is mended only in part.**
+A reviewer of [bug 27](bug-27-thin-round.md)'s fix suspected it, and a reviewer of [bug 102](bug-102-lost-forwards.md)'s showed it in the simulation. It was not shown with real servers.
 
 ## How it showed
 
@@ -9,21 +9,21 @@ From then on only the two were faulty, and they never vouched. One member made a
 
 ## Cause
 
-A server does not vouch if it had an offer for the round before, and has none for this one. That rule assumed that every server has honest clients.
+A server did not vouch if it had an offer for the round before, and had none for this one. That rule assumed that every server has honest clients.
 
 ## Fix
 
-A server that has declined for this reason overlooks it in the next 20 rounds. In the same run, only round 7 then aborted.
+The rule has gone. A server cannot tell a member who has left from a client that is cut off, so any such rule lets members speak for it.
+Clients that are cut off now [ask the other servers](bug-128-late-silence.md), so the round needs no abort.
+
+A first fix let a server decline for silence only once in 21 rounds. That left one abort in 21, for each server without honest clients.
 
 ## Cost
 
-If three servers lose their clients twice within 21 rounds, the second round is not aborted for that. An attacker gains little: a cut that lasts two rounds was never noticed in the second.
-
-## What is left
-
-One round in 21 can still be aborted, for each server without honest clients. A server cannot tell a member who has left from a client that is cut off.
-Asking for more than one client would only take more members. Dropping the rule would open rounds in which three servers were cut off from their clients.
+If every honest server loses its clients for a whole round, that round now aborts as *too few*, by [the rule on fallen crowds](../docs/protocol.md#a-fallen-crowd). The first such round was *stalled*.
+An attacker gains nothing: one offer that it let through was enough to get round the old rule.
 
 ## Test
 
-`TestAServerDeclinesForSilenceOnceIn21Rounds` has the fix. `TestAMemberCannotAbortARoundAtAServerWithoutClients` has what is left, and is marked `lone-member`.
+`TestAMemberCannotAbortARoundAtAServerWithoutClients`. Lost forwards now empty its server, since [censors no longer can](bug-129-censored-crowd.md).
+`TestARoundHasEveryoneWhenServersLoseTheirClients` asks for a full round where its forerunner asked for an abort.

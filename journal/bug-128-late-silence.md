@@ -1,6 +1,6 @@
-# Client ports that go silent within a round thin it
+# Client ports that go silent within a round thinned it
 
-Found by a reviewer of [bug 27](bug-27-thin-round.md)'s fix. **It is open.**
+Found by a reviewer of [bug 27](bug-27-thin-round.md)'s fix.
 
 ## How it showed
 
@@ -9,12 +9,31 @@ In the simulation it was published with 112.
 
 ## Cause
 
-A server notices that its clients have gone only if it gets no offer at all in the round. A client gives each silent server a whole turn, and the third gets all the time that is left.
+A server noticed that its clients had gone only if it got no offer at all in the round. A client gave each silent server a whole turn, and the third got all the time that was left. It never asked the other four.
 
-## What was considered
+## Fix
 
-Nothing was built. A server could decline if it had far fewer offers than in the round before. Members could then make any server decline, by coming and going: see [bug 127](bug-127-lone-member.md).
+Only uploads are limited to three, and offers are not. So a client whose third turn brings no receipt [asks all the other servers at once](../docs/protocol.md#getting-into-a-round), up to 3 s before the deadline.
+The round is then published with everyone. No server has to guess why it hears nothing.
+
+These were considered, and not built:
+
+- A server declines if it has far fewer offers than before, or if its standing connections fall silent. Members could then make it decline, by coming and going: see [bug 127](bug-127-lone-member.md).
+- A server dials its own client port, or its peers do. That needs a privileged connection, or strangers could fail the probe by a flood. And an attacker would let the probe through.
+
+## Cost
+
+Up to four more handshakes and offers for a client, in a round in which three servers have failed it. Overloaded servers look silent too, so they get those when they can least afford them.
+A first version asked in every such round, and failed `TestOverloadedServersAreNotBuriedInHandshakes`. A client now asks only once until it has had a receipt again.
+
+## What is left
+
+- A client that reaches no honest server is left out. No server can tell it from one that has left.
+- The last offers need about four round trips and a block. On a long or thin line they can come too late.
+- A port that goes silent just after *send* costs one of the three uploads. Two liars can take the other two.
+
+[The rule on fallen crowds](../docs/protocol.md#a-fallen-crowd) bounds these. Each needs three faulty servers, or the network.
 
 ## Test
 
-`TestARoundIsNotThinnedByPortsThatGoSilentAfterItsFirstOffer` is marked `late-silence`.
+`TestARoundIsNotThinnedByPortsThatGoSilentAfterItsFirstOffer` has the simulation's case, and `TestOnePortThatAnswersIsEnough` has one real client. The run with real servers behind proxies was not repeated.

@@ -17,7 +17,7 @@ Nothing compared a round's crowd with earlier ones.
 ## Fix
 
 **Five must vouch.** Each server says in its feed whether it could take uploads. It votes Close only once five have said so. See [Closing](../docs/protocol.md#closing).
-A server no longer vouches without the round's key, or if it turned clients away, was starved of processor time, or lost all its clients at once.
+A server no longer vouches without the round's key, or if it turned clients away, was starved of processor time, or lost all its clients at once. [The last rule has gone again](bug-127-lone-member.md).
 
 **A fallen crowd is not opened.** A round that lacks over a quarter of the usual crowd aborts as *too few*, at most three times in 21 rounds. See [the rule](../docs/protocol.md#a-fallen-crowd).
 
@@ -45,7 +45,7 @@ Censors beside a third server could still keep out a quarter of the crowd in eac
 ## Test
 
 `TestThreeFailingDisksDoNotThinAPublishedRound` has real servers. `TestAServerVotesCloseOnlyIfFiveVouch`, `TestAServerThatTurnedClientsAwayDoesNotVouch`, `TestAStarvedServerDoesNotVouch` and `TestTheLeastCrowd` have one.
-The simulation has `TestARoundThatOnlyFourCouldTakeIsNotOpened`, `TestARoundIsNotOpenedWhenThreeServersLoseTheirClients` and `TestAFallenCrowdIsNotOpenedAndRoundsComeAgain`. In its schedules, liars now lie in their Vouches.
+The simulation has `TestARoundThatOnlyFourCouldTakeIsNotOpened`, `TestARoundHasEveryoneWhenServersLoseTheirClients` and `TestAFallenCrowdIsNotOpenedAndRoundsComeAgain`. In its schedules, liars now lie in their Vouches.
 
 With real processes, *keyless* now aborts its round as stalled, and so does a crash loop of three servers. The next round has everyone in both.
 A crowd that fell from 120 to 60 had two rounds aborted, which with an earlier one made three, and then had rounds again. Convicting 80 members of 200 aborted nothing.

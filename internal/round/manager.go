@@ -145,12 +145,7 @@ func (mgr *Manager) Health() (behind, stalled bool) {
 
 // SetDeclining says whether the server is turning uploads away, for whatever reason.
 func (mgr *Manager) SetDeclining(declining bool) {
-	mgr.h.Locked(func() {
-		mgr.h.declining = declining
-		if declining {
-			mgr.h.lastOffer = 0 // its clients will go elsewhere for a while
-		}
-	})
+	mgr.h.Locked(func() { mgr.h.declining = declining })
 }
 
 // NoteLateHandshake says that a caller with no other connection has had to wait long for its handshake.
@@ -215,7 +210,6 @@ func (mgr *Manager) CheckOffer(
 	mgr.h.Locked(func() {
 		switch r := mgr.round(header.Round); {
 		case r != nil:
-			mgr.h.lastOffer = max(mgr.h.lastOffer, r.Number)
 			reply, body = r.replyToOffer(header, hash, client.Standing, again), r.layout.Body
 		case header.Round < mgr.h.firstUnpublished():
 			reply = wire.Closed

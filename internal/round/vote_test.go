@@ -2,7 +2,6 @@ package round_test
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -212,25 +211,6 @@ func TestAStarvedServerDoesNotVouch(t *testing.T) {
 			if got, _ := s.vote(silence(0, 0)); got != want {
 				s.T.Errorf("it voted %#v", got)
 			}
-		})
-	}
-}
-
-// In a small federation, a server's only clients may be hostile ones, who leave to abort a round.
-func TestAServerWhoseClientsGoSilentDoesNotVouch(t *testing.T) {
-	defer func(usual *federationtest.Federation) { fed = usual }(fed)
-	for minCrowd, want := range map[int][]uint64{99: nil, 100: {number + 1}} {
-		fed = federationtest.New(federationtest.Options{Seed: "stand", Tables: federation.Whole, MinCrowd: minCrowd})
-		withServer(t, fmt.Sprint(minCrowd), func(s *testServer) {
-			s.offer(newSubmission(1, 'a'))
-			for time.Since(s.round.Terms.Deadline) < fed.Period {
-				s.log(nil)
-			}
-			s.Do(func() {
-				if !slices.Equal(s.declined, want) {
-					s.T.Errorf("it has not vouched for rounds %v", s.declined)
-				}
-			})
 		})
 	}
 }

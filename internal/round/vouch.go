@@ -13,13 +13,8 @@ import (
 // five servers vouch that they could take uploads. They tell each other in their feeds, and each
 // then tells the log what it has heard. See "Closing" in docs/protocol.md.
 
-const (
-	// lateWake is how late a timer must fire to show that the server is short of processor time.
-	lateWake = time.Second
-	// busyCrowd is the least minimum crowd at which every server starts as some honest client's entry.
-	// With fewer honest clients than the minimum, the others can abort a round by staying away.
-	busyCrowd = 100
-)
+// lateWake is how late a timer must fire to show that the server is short of processor time.
+const lateWake = time.Second
 
 // A tally has the servers that have spoken for one part of a round's time, and whether each vouched.
 type tally map[int]bool
@@ -82,20 +77,8 @@ func (r *Round) watchUploads() (trouble string) {
 		return "its clients were still connecting again"
 	case r.lostUploads():
 		return "it could not pass uploads on to four peers"
-	case r.noteSilence():
-		return "its clients no longer reach it"
 	}
 	return ""
-}
-
-// noteSilence reports whether the server's clients have all gone silent, and then overlooks that for
-// some rounds. Its only client may be a hostile one, who comes and goes to help two liars abort rounds.
-func (r *Round) noteSilence() bool {
-	if r.lastOffer != r.Number-1 || r.Federation.MinCrowd < busyCrowd || r.Number <= r.overlooksUntil {
-		return false
-	}
-	r.overlooksUntil = r.Number + crowdMemory
-	return true
 }
 
 // lostUploads reports whether a client that uploaded here is still not admitted, and forwards to

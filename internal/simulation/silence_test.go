@@ -11,7 +11,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -50,7 +49,6 @@ func (w *testCluster) awaitRound(n int) record.Verdict {
 // A member makes an offer to server 1 in rounds 5 and 6, and not in round 7.
 func TestAMemberCannotAbortARoundAtAServerWithoutClients(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "lone-member")
 	playQuiet(t, "two liars", federation.Factored, 130, 100, func(w *testCluster) {
 		empty, member := w.servers[0], w.clients[0]
 		w.runUntil(w.rounds[4].Terms.Deadline.Add(-period * 8 / 10))
@@ -90,7 +88,6 @@ func TestAMemberCannotAbortARoundAtAServerWithoutClients(t *testing.T) {
 
 func TestARoundIsNotThinnedByPortsThatGoSilentAfterItsFirstOffer(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "late-silence")
 	playQuiet(t, "four ports", federation.Factored, 120, 100, func(w *testCluster) {
 		w.runUntil(w.rounds[4].Terms.Deadline.Add(-period * 68 / 100))
 		for _, s := range w.servers[:4] {

@@ -98,12 +98,12 @@ func TestARoundThatOnlyFourCouldTakeIsNotOpened(t *testing.T) {
 	}
 }
 
-func TestARoundIsNotOpenedWhenThreeServersLoseTheirClients(t *testing.T) {
+func TestARoundHasEveryoneWhenServersLoseTheirClients(t *testing.T) {
 	slowtest.Mark(t)
 	if testing.Short() {
 		t.Skip("it runs one task at a time, and is slow under the race detector")
 	}
-	for cut, want := range map[int]string{2: "published 100", 3: "stalled 0"} {
+	for _, cut := range []int{2, 3} {
 		playQuiet(t, fmt.Sprint(cut), federation.Factored, 100, 100, func(w *testCluster) {
 			for _, s := range w.servers[:cut] {
 				s.noClients = true
@@ -111,7 +111,7 @@ func TestARoundIsNotOpenedWhenThreeServersLoseTheirClients(t *testing.T) {
 			for _, c := range w.clients {
 				c.restart(0)
 			}
-			w.wantRounds(want, "published 100")
+			w.wantRounds("published 100", "published 100")
 		})
 	}
 }

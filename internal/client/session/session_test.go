@@ -215,6 +215,30 @@ func TestABackupCannotStayToOutrunHonestEntries(t *testing.T) {
 }
 
 // At a short period the end is always near, and a slow block must not hurry the crowd.
+// The third offer sets the time, and no later one puts it off. A client that began late does not ask.
+func TestWhenAClientAsksTheRest(t *testing.T) {
+	for left, want := range map[time.Duration]time.Duration{period / 2: period / 10, period / 10: 0} {
+		s := start()
+		up := s.uploader.uploadTo(s.schedule.next)
+		up.round.terms.Deadline = s.time.Wall.Add(left)
+		up.submission = &submission.Submission{Header: submission.NewDraft(s.fed.ID(), s.schedule.next, 1).Header}
+		for i := range up.submission.Packets {
+			up.submission.Packets[i] = make([]byte, submission.PacketSize)
+		}
+		for i, p := range s.servers.peers[:4] {
+			if i == 3 {
+				s.clock.now, s.clock.wall = s.clock.now.Add(left*9/10), s.clock.wall.Add(left*9/10)
+			}
+			s.uploader.offer(up, p)
+			*up.usedTurn.of(p) = true
+			asks := i >= 2 && want > 0
+			if before := s.schedule.deadlineOf(up.round).Sub(up.askRestAt); up.askRestAt.IsZero() == asks || asks && before != want {
+				t.Errorf("with %v left, offer %d has it ask %v before the deadline", left, i+1, before)
+			}
+		}
+	}
+}
+
 func TestOffersKeepTheirDistanceAtTheDeadline(t *testing.T) {
 	for period, want := range map[time.Duration]time.Duration{5 * time.Second: 2 * time.Second, 70 * time.Second: 5 * time.Second} {
 		s := start()
