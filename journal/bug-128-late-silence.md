@@ -36,4 +36,4 @@ A first version asked in every such round, and failed `TestOverloadedServersAreN
 
 ## Test
 
-`TestARoundIsNotThinnedByPortsThatGoSilentAfterItsFirstOffer` has the simulation's case, and `TestOnePortThatAnswersIsEnough` has one real client. The run with real servers behind proxies was not repeated.
+`TestARoundIsNotThinnedByPortsThatGoSilentAfterItsFirstOffer` has the simulation's case, and `TestOnePortThatAnswersIsEnough` has one real client. The workload *starve* passed with 1,300 clients in place of 4,000. The run with real servers behind proxies was not repeated.

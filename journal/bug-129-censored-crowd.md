@@ -46,12 +46,12 @@ These were considered, and not built:
 
 ## What is left
 
-The third server's trouble must show. If the network drops its forwards and the senders cannot tell, or it lies too, then three servers refuse a submission and all three vouch.
-The others see just the same when a member has spoilt its packets for three honest servers, and two liars claim to hold it. So no rule can abort the first round and spare the second.
-If the senders do notice, they name that server, but it does not know. Its own vote can then close the round before three have named it. Only the rule on fallen crowds bounds these cases.
+The third server's trouble must show: see [bug 145](bug-145-unaware-server.md).
 
 ## Test
 
 `TestTwoCensorsBesideAServerThatIsDownKeepNobodyOut` has the first two cases. It replaces two marked tests, which asked for an abort.
 `TestCensorsGainNothingByAServerThatFailsAfterItHasVouched`, `TestCensorsGainNothingByAServerThatMissesForwards`, `TestCensorsWhoChooseTheBlocksKeepNobodyOut` and `TestLiarsAndMembersCannotAbortARoundByWhoIsAbsent` attack the fix.
 `TestAnAbsentServerCountsAsAHolder`, `TestAServerNamesAPeerAsAbsentOnlyAfterWaitingForIt` and `TestAServerSaysAuditedOnlyWithItsSeedsOnDisk` have its parts. In the schedules, liars name honest servers as absent.
+
+With real servers, the workload *chosen* had all 200 clients in each round, beside two censors and a server that was killed. *keyless* and *restart* passed too.

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -143,13 +144,32 @@ func TestCensorsGainNothingByAServerThatFailsAfterItHasVouched(t *testing.T) {
 	})
 }
 
+// censorBesideLostForwards has servers 6 and 7 censor, while server 5 gets no forward. Only the senders know that.
+func (w *testCluster) censorBesideLostForwards() {
+	w.servers[4].noClients = true
+	w.drops = func(_, to int, m wire.Message) bool { _, forward := m.(*wire.Forward); return forward && to == 5 }
+	w.lostTo = map[int][]int{1: {5}, 2: {5}, 3: {5}, 4: {5}}
+	w.leaveOut(func(client uint32) bool { return client <= 2 })
+}
+
 func TestCensorsGainNothingByAServerThatMissesForwards(t *testing.T) {
 	slowtest.Mark(t)
 	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
-		w.servers[4].noClients = true
-		w.drops = func(_, to int, m wire.Message) bool { _, forward := m.(*wire.Forward); return forward && to == 5 }
-		w.lostTo = map[int][]int{1: {5}, 2: {5}, 3: {5}, 4: {5}}
-		w.leaveOut(func(client uint32) bool { return client <= 2 })
+		w.censorBesideLostForwards()
+		w.wantEveryone(8)
+	})
+}
+
+// The censors leave two servers' Absents out of their blocks. Server 5 is the fifth to vote.
+func TestAServerThatMissesForwardsDoesNotCloseTheRoundForCensors(t *testing.T) {
+	slowtest.Mark(t)
+	knownbug.Mark(t, "unaware-server")
+	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+		w.censorBesideLostForwards()
+		w.keptFromBlocks = func(s ledger.Signed) bool {
+			_, absent := s.Statement.(ledger.Absent)
+			return absent && s.From > 2 && w.now.Before(w.rounds[4].Terms.Deadline.Add(4*time.Second))
+		}
 		w.wantEveryone(8)
 	})
 }
