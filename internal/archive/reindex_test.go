@@ -43,12 +43,14 @@ func TestALostIndexCostsNoText(t *testing.T) {
 
 func TestReindexingTakesOnlyTheArchivesOwnRounds(t *testing.T) {
 	log, fork := postsLog(3), logOf(3)
-	for name, r := range map[string]*record.Round{"a fork": fork.Rounds[2], "four signers": log.Sign(log.Rounds[2].Record, 1, 2, 3, 4)} {
+	for name, r := range map[string]*record.Round{
+		"a fork": fork.Rounds[2], "four signers": log.Sign(log.Rounds[2].Record, 1, 2, 3, 4), "another round": log.Rounds[0],
+	} {
 		dir := t.TempDir()
 		a := open(t, dir)
 		fill(t, a, log.Rounds[:2])
 		check(t, a.writeSeparate(2, r.Bytes()))
-		if open(t, dir).NextRound() != 2 {
+		if a = open(t, dir); a.NextRound() != 2 || a.reindexed > 0 {
 			t.Errorf("it took %s", name)
 		}
 	}
@@ -108,4 +110,16 @@ func TestAnUnreadRoundKeepsItsPlaceInAFileThatWasCutShort(t *testing.T) {
 	fill(t, a, log.Rounds)
 	check(t, a.Withhold(Withheld{{1, 2}: "why"}))
 	wantRound(t, open(t, dir), log.Rounds[3])
+}
+
+func TestAnUnreadRoundIsNotTakenUnlessItsCopyIsWritten(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(2)
+	fill(t, open(t, dir), log.Rounds)
+	a := open(t, dir)
+	a.index, a.next = &badFile{a.index.(*os.File), indexEntrySize, 1 << 40}, 0
+	check(t, a.load())
+	check(t, os.MkdirAll(separatePath(dir, 1)+".new/x", 0o700))
+	if a.Append(log.Rounds[1]) == nil || a.NextRound() != 1 {
+		t.Error("the failure went unreported")
+	}
 }
