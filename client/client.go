@@ -161,6 +161,12 @@ func Open(cfg Config) (*Client, error) {
 	c.state.Outbox.Start(random())
 	c.unsent = c.state.Outbox.Unused()
 	proxy := cmp.Or(cfg.Proxy, id.Proxy)
+	proxied := proxy != "" && proxy != noProxy
+	if c.state.Proxied && !proxied && cfg.Proxy == "" {
+		return nil, errors.New("this client last used a proxy, but its file " + folder.IdentityFile +
+			" is an older copy that names none: give --proxy again, or --proxy none to connect directly")
+	}
+	c.state.Proxied = proxied
 	if c.dial, err = dialer(cfg.Dial, proxy); err != nil {
 		return nil, err
 	}
@@ -170,7 +176,6 @@ func Open(cfg Config) (*Client, error) {
 			return nil, err
 		}
 	}
-	proxied := proxy != "" && proxy != noProxy
 	c.status = Status{Enrolled: c.state.Confirmed, Number: c.state.Number, Reads: id.Reads, Proxied: proxied}
 	return c, nil
 }

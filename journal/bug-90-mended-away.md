@@ -21,7 +21,7 @@ The log no longer advises moving the archive aside when a round cannot be read.
 
 A round on a bad sector stays damaged while no peer has one of its texts, unless that post is withheld here. `status` says that a round is damaged, and the guide says how to give the text up.
 
-Withholding still comes first. While a round with a withheld post is unreadable, a start or a change of the list erases what is left of it. Its neighbours are [now spared](bug-160-erased-neighbours.md).
+A start or a change of the list still erased an unreadable round with a withheld post. [Its neighbours](bug-160-erased-neighbours.md) and [the round itself](bug-175-erased-unread.md) are now spared.
 The newest rounds, which a start reads, were mended later: see [bug 155](bug-155-forgotten-rounds.md).
 
 ## Test

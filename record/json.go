@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+	"unicode/utf16"
+	"unicode/utf8"
 )
 
 // jsonRound is documented in docs/api.md.
@@ -83,6 +85,9 @@ func (r *Round) UnmarshalJSON(b []byte) error {
 	if err := json.Unmarshal(b, &j); err != nil {
 		return err
 	}
+	if !utf8.Valid(b) || hasLoneSurrogate(b) { // Go reads either as U+FFFD, but other parsers do not
+		return errors.New("the round has a broken character")
+	}
 	if j.Version != version {
 		return fmt.Errorf("not a round of version %d", version)
 	}
@@ -124,6 +129,26 @@ func (r *Round) UnmarshalJSON(b []byte) error {
 	}
 	*r = round
 	return nil
+}
+
+// hasLoneSurrogate reports whether valid JSON escapes only one half of a UTF-16 pair.
+func hasLoneSurrogate(b []byte) (lone bool) {
+	escaped := func(at int) rune { // or zero
+		digits, _ := bytes.CutPrefix(b[at:min(at+6, len(b))], []byte(`\u`))
+		r, _ := strconv.ParseUint(string(digits), 16, 16)
+		return rune(r)
+	}
+	for i := 0; i < len(b); i++ {
+		if b[i] != '\\' {
+			continue
+		}
+		if r := escaped(i); utf16.IsSurrogate(r) {
+			i += 6
+			lone = lone || b[i] != '\\' || utf16.DecodeRune(r, escaped(i)) == utf8.RuneError
+		}
+		i++ // past the escaped character, which may be a backslash
+	}
+	return lone
 }
 
 const (

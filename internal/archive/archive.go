@@ -73,6 +73,7 @@ type Archive struct {
 	recent   [cachedRounds][]byte // round n is at n%cachedRounds, if appended since Open
 	gaps     map[uint64]roundGaps
 	damaged  map[uint64]bool // rounds that a read has failed on, and that are not mended
+	outdated map[uint64]bool // damaged rounds that may hold a withheld text, should they become readable
 	mended   int
 	appended wait.Signal // is broadcast at each Append
 }
@@ -93,6 +94,7 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 		return nil, err
 	}
 	a := &Archive{dir: dir, directory: federation.NewDirectory(fed), rounds: rounds, index: index, damaged: map[uint64]bool{}}
+	a.outdated = map[uint64]bool{}
 	if err := a.load(); err != nil {
 		a.Close()
 		return nil, fmt.Errorf("the archive in %s cannot be used: %w", dir, err)
@@ -199,11 +201,13 @@ func (a *Archive) Wait(ctx context.Context, n uint64) error {
 // Bytes returns round n, encoded. The caller must not modify it.
 func (a *Archive) Bytes(n uint64) ([]byte, error) {
 	a.mu.Lock()
-	next, b := a.next, a.recent[n%cachedRounds]
+	next, b, outdated := a.next, a.recent[n%cachedRounds], a.outdated[n]
 	a.mu.Unlock()
 	switch {
 	case n >= next:
 		return nil, ErrNotFound
+	case outdated:
+		return nil, fmt.Errorf("round %d is %w", n, errCorrupt)
 	case n+cachedRounds >= next && b != nil:
 		return b, nil
 	}
@@ -228,7 +232,12 @@ func (a *Archive) Append(r *record.Round) error {
 	}
 	a.appendMu.Lock()
 	defer a.appendMu.Unlock()
-	r, b, err := a.toKeep(a.withLeftoverTexts(r))
+	filled := *r
+	leftover, leftoverErr := a.leftover(r.Number)
+	if leftoverErr == nil {
+		filled.Fill(a.Federation(), leftover.Posts)
+	}
+	r, b, err := a.toKeep(&filled)
 	if err != nil {
 		return err
 	}
@@ -240,10 +249,13 @@ func (a *Archive) Append(r *record.Round) error {
 	case r.Number > 0 && !r.Follows(a.Federation(), a.newest):
 		return fmt.Errorf("round %d is co-signed, yet does not extend the archive: the log has forked", r.Number)
 	}
-	if r.Number < a.unreadTo {
-		err = a.writeBeside(r, b)
-	} else {
+	switch {
+	case r.Number >= a.unreadTo:
 		err = a.write(r, b)
+	case durable.Lost(leftoverErr) && gapsIn(r).needsFetch: // that file may come back, with the text
+		a.setOutdated(r.Number)
+	default:
+		err = a.writeBeside(r, b)
 	}
 	if err != nil {
 		return err

@@ -37,7 +37,7 @@ func (a *Archive) noteRead(n uint64, err error) {
 	defer a.mu.Unlock()
 	if errors.Is(err, errCorrupt) && n < a.next {
 		a.damaged[n] = true
-	} else if err == nil && a.damaged[n] {
+	} else if err == nil && a.damaged[n] && !a.outdated[n] {
 		delete(a.damaged, n)
 		a.mended++
 	}
@@ -102,8 +102,24 @@ func (a *Archive) mend(other *record.Round, unreadable bool) error {
 	return a.eraseIfWithheld(r)
 }
 
-// eraseDamaged overwrites what is left of a damaged round.
-func (a *Archive) eraseDamaged(n uint64) error {
+// setOutdated keeps a round from readers, and wanted, until it has been written again under the list.
+func (a *Archive) setOutdated(n uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.damaged[n], a.outdated[n] = true, true
+}
+
+// withholdDamaged applies the list to a damaged round. An original copy that is sound mends it. Bytes that
+// are wrong are overwritten. Bytes that are unreadable stay, since they may have the last copy of another text.
+func (a *Archive) withholdDamaged(n uint64, unreadable bool) error {
+	a.setOutdated(n)
+	from, _, err := a.extent(n)
+	b, _, _ := findOriginal(a.rounds, n, from)
+	if r, parseErr := record.ParseRound(b); parseErr == nil {
+		return a.mend(r, false)
+	} else if unreadable {
+		return err
+	}
 	if err := a.eraseOriginal(n); err != nil {
 		return err
 	}

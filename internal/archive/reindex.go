@@ -2,6 +2,8 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"io"
 	"os"
 
@@ -11,14 +13,19 @@ import (
 )
 
 // reindex takes back the sound rounds that follow the index's end. They would be overwritten
-// otherwise, and they may hold the last copy of a text.
+// otherwise, and they may hold the last copy of a text. For that reason it fails if it cannot read them.
 func (a *Archive) reindex() error {
-	if err := a.rounds.Sync(); err != nil { // an entry must not reach the disk before its round
+	size, err := a.rounds.Seek(0, io.SeekEnd)
+	if err := cmp.Or(err, a.rounds.Sync()); err != nil { // an entry must not reach the disk before its round
 		return err
 	}
+	rounds := &watchedReader{ReaderAt: io.NewSectionReader(a.rounds, 0, size)}
 	for {
-		b, offset, end := findOriginal(a.rounds, a.next, a.roundsEnd)
-		if separate, err := os.ReadFile(separatePath(a.dir, a.next)); err == nil {
+		b, offset, end := findOriginal(rounds, a.next, a.roundsEnd)
+		separate, err := os.ReadFile(separatePath(a.dir, a.next))
+		if rounds.err != nil || durable.Lost(err) {
+			return fmt.Errorf("its index ends before round %d, which the disk cannot read: start again once it can", a.next)
+		} else if err == nil {
 			b, _ = spool.Salt(a.next).Cut(separate)
 		}
 		r, err := record.ParseRound(b)

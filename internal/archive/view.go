@@ -14,7 +14,7 @@ import (
 // use returns, so use must be quick and must not call the archive.
 func (a *Archive) View(n uint64, use func(encoded *io.SectionReader) error) error {
 	a.mu.Lock()
-	onDisk := n < a.next && (n+cachedRounds < a.next || a.recent[n%cachedRounds] == nil)
+	onDisk := n < a.next && !a.outdated[n] && (n+cachedRounds < a.next || a.recent[n%cachedRounds] == nil)
 	a.mu.Unlock()
 	if onDisk {
 		if intact, err := a.viewOnDisk(n, use); intact {

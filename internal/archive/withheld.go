@@ -137,14 +137,14 @@ func (a *Archive) Withhold(list Withheld) (err error) {
 	slices.Sort(rounds)
 	for _, n := range slices.Compact(rounds) {
 		if n >= a.next { // a forgotten round may have left a file
-			err = errors.Join(err, shred(separatePath(a.dir, n)))
+			err = errors.Join(err, a.withholdLeftover(n))
 			continue
 		}
 		// A damaged round is not served, and the list applies to the copy that replaces it.
 		if failed := a.rewrite(n, nil); !errors.Is(failed, errCorrupt) {
 			err = errors.Join(err, failed)
 		} else if listed[n] {
-			err = errors.Join(err, a.eraseDamaged(n))
+			err = errors.Join(err, a.withholdDamaged(n, durable.Lost(failed)))
 		}
 	}
 	return err
@@ -181,7 +181,13 @@ func (a *Archive) applyWithheld(r *record.Round) {
 
 // rewrite brings round n up to date with the list, and with any texts that are offered.
 func (a *Archive) rewrite(n uint64, offered []record.Post) error {
-	old, err := a.Bytes(n)
+	a.mu.Lock()
+	read, outdated := a.Bytes, a.outdated[n]
+	a.mu.Unlock()
+	if outdated {
+		read = a.read
+	}
+	old, err := read(n)
 	if err != nil {
 		return err
 	}
@@ -191,13 +197,14 @@ func (a *Archive) rewrite(n uint64, offered []record.Post) error {
 	}
 	r.Fill(a.Federation(), offered)
 	if gapsIn(r).needsFetch {
-		r.Fill(a.Federation(), a.originalPosts(n))
+		posts, _ := a.originalPosts(n)
+		r.Fill(a.Federation(), posts)
 	}
 	r, b, err := a.toKeep(r)
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(b, old) {
+	if !bytes.Equal(b, old) || outdated {
 		a.rewriteMu.Lock()
 		err = a.writeSeparate(n, b)
 		a.rewriteMu.Unlock()
@@ -214,13 +221,13 @@ func (a *Archive) rewrite(n uint64, offered []record.Post) error {
 }
 
 // originalPosts returns the posts in round n's original copy, if that can still be read.
-func (a *Archive) originalPosts(n uint64) []record.Post {
-	b, _ := a.readOriginal(n) // the checksum tells
-	b, _ = spool.Salt(n).Cut(b)
+func (a *Archive) originalPosts(n uint64) (posts []record.Post, unreadable bool) {
+	b, err := a.readOriginal(n)
+	b, _ = spool.Salt(n).Cut(b) // the checksum tells
 	if r, err := record.ParseRound(b); err == nil {
-		return r.Posts
+		return r.Posts, false
 	}
-	return nil
+	return nil, durable.Lost(err)
 }
 
 // eraseIfWithheld overwrites the original copy of a round that has a separate file, if this operator
@@ -228,6 +235,10 @@ func (a *Archive) originalPosts(n uint64) []record.Post {
 func (a *Archive) eraseIfWithheld(r *record.Round) error {
 	if gaps := gapsIn(r); gaps.total == gaps.unlisted {
 		return nil
+	} else if gaps.needsFetch { // the original has every text, so it stays until rewrite has taken them
+		if posts, unreadable := a.originalPosts(r.Number); posts != nil || unreadable {
+			return nil
+		}
 	}
 	return a.eraseOriginal(r.Number)
 }
@@ -243,7 +254,12 @@ func (a *Archive) replaced(r *record.Round, b []byte) {
 	if n+1 == a.next {
 		a.newest = r
 	}
+	outdated := a.outdated[n]
+	delete(a.outdated, n)
 	a.mu.Unlock()
+	if outdated {
+		a.noteRead(n, nil)
+	}
 	a.revision.Add(1)
 }
 
@@ -317,15 +333,29 @@ func (a *Archive) findGaps() error {
 	return err
 }
 
-// withLeftoverTexts returns r with the texts that it lacks, and that the separate file of a forgotten round has.
-func (a *Archive) withLeftoverTexts(r *record.Round) *record.Round {
-	framed, _ := os.ReadFile(separatePath(a.dir, r.Number))
-	b, _ := spool.Salt(r.Number).Cut(framed)
-	filled := *r
-	if leftover, err := record.ParseRound(b); err == nil {
-		filled.Fill(a.Federation(), leftover.Posts)
+// leftover returns what is in the separate file of a forgotten round.
+func (a *Archive) leftover(n uint64) (*record.Round, error) {
+	framed, err := os.ReadFile(separatePath(a.dir, n))
+	if err != nil {
+		return nil, err
 	}
-	return &filled
+	b, _ := spool.Salt(n).Cut(framed)
+	return record.ParseRound(b)
+}
+
+// withholdLeftover applies the list to that file. One that is unreadable waits for Append.
+func (a *Archive) withholdLeftover(n uint64) error {
+	r, err := a.leftover(n)
+	if _, unread := errors.AsType[*fs.PathError](err); unread {
+		return nil
+	} else if err != nil {
+		return shred(separatePath(a.dir, n))
+	}
+	old := r.Bytes()
+	if a.applyWithheld(r); bytes.Equal(r.Bytes(), old) { // a start must work on a full disk
+		return nil
+	}
+	return a.writeSeparate(n, r.Bytes())
 }
 
 func (a *Archive) readRound(n uint64) (*record.Round, error) {

@@ -184,6 +184,9 @@ func TestForgottenRoundsLeaveNoFileApart(t *testing.T) {
 	fill(t, a, log.Rounds[:2])
 	check(t, a.Append(log.Without(log.Rounds[2], "", 3)))
 	wantRound(t, a, log.Rounds[2])
+	check(t, a.Withhold(nil))
+	check(t, a.Append(log.Without(log.Rounds[3], "", 1)))
+	wantRound(t, a, log.Rounds[3])
 	if len(must.Get(os.ReadDir(filepath.Join(dir, separateDir)))) > 0 {
 		t.Error("a file is left")
 	}

@@ -152,6 +152,9 @@ type State struct {
 	// BegunAnew means that the outbox replaces one that was lost, and has had no header yet.
 	BegunAnew bool
 
+	// Proxied means that the client last ran with a proxy. An older copy of the identity may not know that.
+	Proxied bool
+
 	// LastHeader names the last header that was made from this folder. It is zero if that is not known.
 	LastHeader [4]byte
 
@@ -209,6 +212,9 @@ func (id *Identity) SealState(s *State) []byte {
 	if s.BegunAnew {
 		plain[0] |= 4
 	}
+	if s.Proxied {
+		plain[0] |= 8
+	}
 	for i, m := range s.Moves {
 		slot := plain[movesOffset+i*moveSize:][:moveSize]
 		binary.BigEndian.PutUint64(slot, m.Version)
@@ -238,7 +244,7 @@ func (id *Identity) OpenState(file []byte) (*State, error) {
 	}
 	s := &State{Confirmed: plain[0]&1 != 0, Number: binary.BigEndian.Uint32(plain[1:]), Outbox: *box}
 	s.Inherited = plain[0]&2 != 0 || len(plain) == holdersOffset
-	s.BegunAnew = plain[0]&4 != 0
+	s.BegunAnew, s.Proxied = plain[0]&4 != 0, plain[0]&8 != 0
 	for i := range s.Moves {
 		slot := plain[movesOffset+i*moveSize:][:moveSize]
 		address, url := slot[9:][:slot[8]], slot[urlOffset+1:][:slot[urlOffset]]

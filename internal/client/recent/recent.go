@@ -141,7 +141,8 @@ func (g *Ring) add(r *record.Record, text string, changed []int) []int {
 }
 
 // Since returns the kept rounds, oldest first, starting at round from. It leaves out a round that is not
-// whole, because its start has been overwritten or one of its pages was never written.
+// whole, because its start has been overwritten or one of its pages was never written. A gap stands for the
+// rounds of a page that is missing between two others.
 func (g *Ring) Since(from uint64) []Round {
 	return slices.DeleteFunc(g.all(from), func(r Round) bool { return len(r.Texts) == 0 && r.Missed == 0 })
 }
@@ -152,29 +153,29 @@ func (g *Ring) all(from uint64) (rounds []Round) {
 		Round
 		count int
 		gaps  []int // where its withheld posts are
+		lost  int   // how many pages before it are missing
 	}
 	var attempts []*attempt
 	latest := map[uint64]*attempt{} // by round
+	lost := 0
 	for age := range uint64(Pages) {
 		p := &g.pages[(g.serial+1+age)%Pages]
-		if p.serial+Pages <= g.serial {
-			continue // the write that should have replaced this page was lost
+		if p.serial+Pages <= g.serial || len(p.rounds) == 0 {
+			lost++ // it was damaged, or the write that should have replaced it was lost
+			continue
 		}
 		for _, r := range p.rounds {
-			if r.Number < from {
-				continue
-			}
 			a := latest[r.Number]
 			for _, text := range r.Texts {
 				switch marker, rest := text[:1], text[1:]; {
 				case marker == countMarker:
-					a = &attempt{Round: Round{Number: r.Number, Closed: r.Closed}}
+					a = &attempt{Round: Round{Number: r.Number, Closed: r.Closed}, lost: lost}
 					a.count, _ = strconv.Atoi(rest) // the file is authenticated
 					attempts, latest[r.Number] = append(attempts, a), a
 				case marker == gapMarker:
 					missed, _ := strconv.ParseUint(rest, 10, 64)
 					gap := Round{Number: r.Number, Closed: r.Closed, Texts: []string{}, Missed: missed}
-					attempts = append(attempts, &attempt{Round: gap})
+					attempts = append(attempts, &attempt{Round: gap, lost: lost})
 				case a == nil:
 				case marker == withheldMarker:
 					a.gaps, a.Texts = append(a.gaps, len(a.Texts)), append(a.Texts, "")
@@ -186,12 +187,17 @@ func (g *Ring) all(from uint64) (rounds []Round) {
 			}
 		}
 	}
+	var previous *attempt
 	for _, a := range attempts {
-		if len(a.Texts) == a.count {
-			rounds = append(rounds, a.Round)
+		if len(a.Texts) != a.count {
+			continue
 		}
+		if first := a.Number + 1 - max(a.Missed, 1); previous != nil && previous.lost < a.lost && previous.Number+1 < first {
+			rounds = append(rounds, Round{Number: first - 1, Closed: a.Closed, Texts: []string{}, Missed: first - 1 - previous.Number})
+		}
+		rounds, previous = append(rounds, a.Round), a
 	}
-	return rounds
+	return slices.DeleteFunc(rounds, func(r Round) bool { return r.Number < from })
 }
 
 // Snapshot encodes a page, in PageSize bytes.

@@ -156,3 +156,26 @@ func TestRoundsWithoutPostsTakeNoRoomAndAreNoGap(t *testing.T) {
 		t.Errorf("after three rounds were lost it has %v", ring.Since(0))
 	}
 }
+
+func TestALostPageLeavesAGap(t *testing.T) {
+	for _, rounds := range []uint64{20, 70} { // with 70, the ring has wrapped
+		ring := new(Ring)
+		for n := range rounds {
+			ring.Add(round(n, 500))
+		}
+		for lost := range Pages {
+			var disk [Pages][]byte
+			for i := range disk {
+				disk[i] = ring.Snapshot(i)
+			}
+			disk[lost] = new(Ring).Snapshot(lost) // as it is made anew
+			damaged := load(disk)
+			kept := damaged.Since(0)
+			for i, r := range kept[1:] {
+				if next := kept[i].Number + 1; r.Number+1-max(r.Missed, 1) != next || damaged.Since(next)[0].Number != r.Number {
+					t.Errorf("without page %d, round %d is followed by %d, with %d missed", lost, kept[i].Number, r.Number, r.Missed)
+				}
+			}
+		}
+	}
+}

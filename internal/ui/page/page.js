@@ -127,7 +127,8 @@ function showPosts() {
     if (post.late && !["sent", "saved"].includes(step) && ["", "crowd", "newcomer", "offline"].includes(post.hold)) {
       setText($(".step", item), say("step.leaving"));
     } else if (post.text && (post.hold || step !== "kept") || ended) {
-      setText($(".step", item), post.hold ? say(`hold.${post.hold}`, number(figure)) : say(`step.${step}`));
+      const name = step === "cancelled" && post.copied ? "step.cancelledhere" : `step.${step}`;
+      setText($(".step", item), post.hold ? say(`hold.${post.hold}`, number(figure)) : say(name));
     }
     setText($(".cancel", item), say(post.late ? "mine.once" : "mine.cancel"));
     $(".cancel", item).hidden = stopped || !post.text || ["cancelling", "erasing", "late"].includes(post.hold);

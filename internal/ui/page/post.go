@@ -225,6 +225,9 @@ func (c *apiClient) watch(
 			for printed = max(printed, p.Dropped); printed < p.Dropped+len(p.Steps); printed++ {
 				step := p.Steps[printed-p.Dropped]
 				progress(describe(id, step))
+				if step == client.Cancelled && p.Copied {
+					progress("another copy of this folder may have published it, or may still do so")
+				}
 				if step == client.Published || step == client.Cancelled {
 					return step, nil
 				}

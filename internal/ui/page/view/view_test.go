@@ -180,7 +180,7 @@ func TestRoundsComeAFewAtATime(t *testing.T) {
 
 // The script puts these names together, so no search of it would find them.
 func TestEveryStateHasItsSentence(t *testing.T) {
-	names := strings.Fields("is.disk is.stalled is.connecting is.connected is.proxied is.trouble is.stopped is.closed")
+	names := strings.Fields("is.disk is.stalled is.connecting is.connected is.proxied is.trouble is.stopped is.closed step.cancelledhere")
 	for _, name := range conditionNames {
 		names = append(names, "is."+name)
 	}

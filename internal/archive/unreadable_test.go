@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+)
+
+// failReads makes every read of a separate file fail with EIO, until the function that it returns is called.
+func failReads(t *testing.T, path string) (recover func()) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs /proc/self/mem, whose first page is unreadable")
+	}
+	kept := filepath.Join(t.TempDir(), "kept")
+	check(t, os.Rename(path, kept))
+	check(t, os.Symlink("/proc/self/mem", path))
+	return func() {
+		if _, err := os.Readlink(path); err == nil { // or else the archive has replaced it
+			check(t, os.Rename(kept, path))
+		}
+	}
+}
+
+// Post 2 is withheld here, and post 3 everywhere else. The list is applied while the disk fails its reads.
+func TestWithholdingDuringReadErrorsCostsNoOtherText(t *testing.T) {
+	for _, name := range []string{"index", "rounds", "apart"} {
+		for when, atStart := range map[string]bool{"running": false, "starting": true} {
+			t.Run(name+" "+when, func(t *testing.T) {
+				dir, log := t.TempDir(), postsLog(2)
+				a, list, others := open(t, dir), Withheld{{1, 2}: "why"}, log.Without(log.Rounds[1], "", 3)
+				if fill(t, a, log.Rounds); name == "apart" {
+					check(t, a.Withhold(Withheld{{1, 1}: "why"}))
+				}
+				a = open(t, dir)
+				index, rounds := a.index.(*os.File), a.rounds.(*os.File)
+				recover := func() { a.index, a.rounds = index, rounds }
+				switch name {
+				case "index":
+					a.index = unreadableFile{index}
+				case "rounds":
+					a.rounds = unreadableFile{rounds}
+				case "apart":
+					recover = failReads(t, separatePath(dir, 1))
+				}
+				if atStart {
+					a.next, a.newest = 0, nil // as in Open
+					check(t, a.load())
+				}
+				check(t, a.Withhold(list))
+				check(t, a.Append(log.Rounds[0]))
+				check(t, a.Append(others))
+				check(t, a.Fill(others))
+
+				recover()
+				a.View(1, func(encoded *io.SectionReader) error {
+					if b, _ := io.ReadAll(encoded); bytes.Contains(b, []byte("unlawful 1")) {
+						t.Error("the withheld text is served")
+					}
+					return nil
+				})
+				for range a.Wanted() {
+					check(t, a.Fill(others))
+				}
+				wantRound(t, a, log.Without(log.Rounds[1], "why", 2))
+				if onDisk(dir, "unlawful 1") || a.Damaged() {
+					t.Error("the withheld text is left, or the round still counts as damaged")
+				}
+			})
+		}
+	}
+}
+
+func TestAReadErrorBeyondALostIndexCostsNoText(t *testing.T) {
+	for _, name := range []string{"rounds", "apart"} {
+		dir, log := t.TempDir(), postsLog(2)
+		a := open(t, dir)
+		fill(t, a, log.Rounds)
+		check(t, a.Withhold(Withheld{{1, 2}: "why"}))
+		check(t, a.index.Truncate(0))
+		if a.next, a.newest, a.roundsEnd = 0, nil, 0; name == "rounds" {
+			a.rounds = unreadableFile{a.rounds.(*os.File)}
+		} else {
+			failReads(t, separatePath(dir, 1))
+		}
+		if a.load() == nil {
+			t.Errorf("without %s, it would overwrite all after the first %d rounds", name, a.next)
+		}
+	}
+}
