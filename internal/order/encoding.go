@@ -145,9 +145,17 @@ type snapshotInfo struct {
 type report struct {
 	voting    bool           // its engine is running
 	lost      bool           // it is not voting, and knows that it has lost votes
+	failing   bool           // it is not voting, and cannot write to its disk
 	commit    *types.Commit  // of its newest block, which proves its height
 	snapshots []snapshotInfo // oldest first
 }
+
+// The first byte of a report is votingFlag alone, or any of the others.
+const (
+	votingFlag = 1 << iota
+	lostFlag
+	failingFlag
+)
 
 func (r *report) height() int64 {
 	if r.commit == nil {
@@ -158,14 +166,17 @@ func (r *report) height() int64 {
 
 func (r *report) bytes() []byte {
 	var b cryptobyte.Builder
-	switch {
-	case r.voting:
-		b.AddUint8(1)
-	case r.lost:
-		b.AddUint8(2)
-	default:
-		b.AddUint8(0)
+	var flags uint8
+	if r.lost {
+		flags |= lostFlag
 	}
+	if r.failing {
+		flags |= failingFlag
+	}
+	if r.voting {
+		flags = votingFlag
+	}
+	b.AddUint8(flags)
 	addField(&b, commitBytes(r.commit))
 	for _, o := range r.snapshots {
 		b.AddBytes(o.bytes())
@@ -175,12 +186,12 @@ func (r *report) bytes() []byte {
 
 func parseReport(b []byte) (r report, err error) {
 	s := cryptobyte.String(b)
-	var voting uint8
+	var flags uint8
 	var commit []byte
-	if !s.ReadUint8(&voting) || voting > 2 || !readField(&s, &commit) {
+	if !s.ReadUint8(&flags) || flags != votingFlag && flags&^(lostFlag|failingFlag) != 0 || !readField(&s, &commit) {
 		return r, errMalformed
 	}
-	r.voting, r.lost = voting == 1, voting == 2
+	r.voting, r.lost, r.failing = flags == votingFlag, flags&lostFlag != 0, flags&failingFlag != 0
 	for last := int64(-1); !s.Empty(); {
 		var o snapshotInfo
 		// Heights must rise, or one liar could count as three sources of a snapshot.

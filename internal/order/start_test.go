@@ -21,10 +21,10 @@ import (
 
 func TestWhenAStartingServerMaySign(t *testing.T) {
 	const patience = time.Minute
-	// Each peer is voting, starting with a sound disk, or starting with a lost one.
+	// Each peer is voting, starting with a sound disk, or starting with a lost one. A capital cannot write.
 	at := func(height int64, peers string) (reports []peerReport) {
 		for i, p := range peers {
-			r := report{voting: p == 'v', lost: p == 'l', commit: &types.Commit{Height: height}}
+			r := report{voting: p == 'v', lost: p == 'l' || p == 'L', failing: p < 'a', commit: &types.Commit{Height: height}}
 			reports = append(reports, peerReport{report: r, peer: i + 1})
 		}
 		return reports
@@ -50,6 +50,9 @@ func TestWhenAStartingServerMaySign(t *testing.T) {
 		"lost, and needed":                {start{lost: true, tip: 9, height: 9, reports: at(9, "vvvl")}, maxSigningDelay, errOthersFirst},
 		"another lost one comes first":    {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "lvvvv")}, 2 * patience, errOthersFirst},
 		"but that is not enough":          {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "lvvv")}, maxSigningDelay, errOthersFirst},
+		"lost, and two cannot write":      {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "LSvvvv")}, maxSigningDelay, errOthersFirst},
+		"but five others can":             {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "Svvvvv")}, 2 * patience, errOthersFirst},
+		"a failing disk is still lost":    {start{lost: true, tip: 9, height: 9, reports: at(9, "vvLL")}, never, errFewSound},
 		"three lost, and two missing":     {start{lost: true, tip: 9, height: 9, reports: at(9, "vvll")}, never, errFewSound},
 		"five lost, and all heard":        {start{lost: true, marked: 9, tip: 9, height: 9, reports: at(9, "ssllll")}, maxSigningDelay, errOthersFirst},
 		"and the marked block is nowhere": {start{lost: true, marked: 10, tip: 10, height: 9, reports: at(9, "ssllll")}, never, errFewSound},
@@ -215,6 +218,23 @@ func TestNoMoreLostServersVoteThanAreNeeded(t *testing.T) {
 	c.await("server 2 to vote", func() bool { return c.node(2).currentEngine() != nil })
 	c.unlinked.Store(false)
 	c.commit(all...)
+}
+
+// Server 7 is down and server 6 cannot write, so the four that vote need the lost one.
+func TestALostServerDoesNotWaitForAFailingDisk(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	c := markedCluster(t, time.Hour)
+	c.stop(7)
+	c.await("a file in place of server 6's folder", func() bool {
+		return os.RemoveAll(c.dir(6)) == nil && os.WriteFile(c.dir(6), nil, 0o600) == nil
+	})
+	c.commit(1, 2, 3, 4, 5)
+	c.await("server 6 to notice", func() bool { return errors.Is(c.node(6).Status().Err, ErrDisk) })
+	c.stop(5)
+	c.wipe(5)
+	c.start(5)
+	c.commit(1, 2, 3, 4, 5)
 }
 
 // No peer has received the lost vote, and with two servers dead the log cannot go on without a new one.

@@ -56,25 +56,52 @@ func (m *addressUpdater) announceInLog(ctx context.Context) {
 }
 
 // announceToPeer tells a peer where this server has moved to, for as long as the log cannot.
-// The log may need this very link before it can decide anything.
+// The log may need this very link before it can decide anything. The reply says where the others
+// have moved to. They cannot say so themselves, if they have only this server's old address.
 func (m *addressUpdater) announceToPeer(ctx context.Context, to int) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, announceInterval) {
 		own, unannounced := m.ownAddresses()
 		if unannounced || own.Version > federation.FirstVersion && !m.log.Status().Peers[to-1].Connected {
 			ctx, cancel := context.WithTimeout(ctx, announceTimeout)
-			noReply := func(wire.Message) error { return errUnexpected }
-			m.links.Call(ctx, to, wire.NewMoved(m.self, own), wire.MaxControlMessage, noReply)
+			m.links.Call(ctx, to, wire.NewMoved(m.self, own), wire.MaxControlMessage, m.newReplyHandler())
 			cancel()
 		}
 	}
 }
 
-// learnFromPeer takes in the addresses that a peer announces for itself. They are kept only
+// sendMoves replies to a peer's announcement, with the newest addresses of each other server that has moved.
+func (m *addressUpdater) sendMoves(conn wire.Conn, to int) error {
+	for i, s := range m.directory.Federation().Servers {
+		if i+1 == to || s.Version == federation.FirstVersion {
+			continue
+		}
+		if err := conn.Send(wire.NewMoved(i+1, s.Addresses)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newReplyHandler returns a handler for one reply of [addressUpdater.sendMoves]. The servers' numbers
+// must rise, so a liar can have six signatures checked at most. Only the log tells a server of its own moves.
+func (m *addressUpdater) newReplyHandler() func(wire.Message) error {
+	last := 0
+	return func(reply wire.Message) error {
+		moved, ok := reply.(*wire.Moved)
+		if !ok || int(moved.Server) <= last || int(moved.Server) == m.self {
+			return errUnexpected
+		}
+		last = int(moved.Server)
+		return m.learnFromPeer(last, moved)
+	}
+}
+
+// learnFromPeer takes in the addresses of server n, which a peer has sent. They are kept only
 // in memory, because such announcements have no quota. An error means that the peer lied.
-func (m *addressUpdater) learnFromPeer(from int, moved *wire.Moved) error {
+func (m *addressUpdater) learnFromPeer(n int, moved *wire.Moved) error {
 	addresses, err := federation.ParseAddresses(moved.Addresses)
-	if err == nil && int(moved.Server) == from {
-		if _, err := m.directory.Learn(from, addresses); err == nil {
+	if err == nil && int(moved.Server) == n {
+		if _, err := m.directory.Learn(n, addresses); err == nil {
 			return nil
 		}
 	}

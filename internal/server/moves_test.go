@@ -1,6 +1,8 @@
 package server_test
 
 import (
+	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
@@ -58,5 +61,37 @@ func TestAnOldBackupDoesNotMoveAServerBack(t *testing.T) {
 	g.waitUntil("server 7 has learnt its own move", func() bool { return knows(7) })
 	if !knows(1) || !strings.Contains(g.logs[7].String(), "newer addresses for this server") {
 		t.Error("the move was undone, or the operator was not told")
+	}
+}
+
+// Server 7 moves, from a backup that has the old addresses of servers 2 to 4. They have only its old address.
+func TestAServerMovesFromABackupThatLacksOtherMoves(t *testing.T) {
+	slowtest.Mark(t)
+	g := startCluster(t, federation.DefaultTables)
+	file := func(n int) string { return filepath.Join(g.Home(n), homedir.FederationFile) }
+	move := func(n int) {
+		// The port is taken while the old one is, so the two differ.
+		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+		defer listener.Close()
+		g.stop(n)
+		address := listener.Addr().String()
+		moved := g.Secrets.Moved(n, federationtest.Addresses{Peer: address})
+		must.Get(0, homedir.SaveFederation(file(n), moved.Federation)) // which keeps the others' moves
+		if n == 7 {
+			must.Get(0, os.RemoveAll(filepath.Join(g.Home(n), homedir.DataDir)))
+			must.Get(0, os.WriteFile(file(n), moved.Marshal(), 0o600))
+		}
+		g.adjust = func(_ context.Context, _ int, c server.Config) server.Config {
+			c.Settings.Listen.Peers = address
+			return c
+		}
+		listener.Close()
+		g.start(n)
+		g.waitUntil("the move is in the log", func() bool {
+			return must.Get(federation.Load(file(1))).Server(n).PeerAddress == address
+		})
+	}
+	for _, n := range []int{2, 3, 4, 7} {
+		move(n)
 	}
 }

@@ -73,10 +73,13 @@ func TestAdvice(t *testing.T) {
 		{"agree on nothing", 1, func(s *health.Status) { s.Rounds[0].Stage, s.State = health.Stuck, health.LogStalled }},
 		{"Server 2 (Group) cannot be reached", 1, func(s *health.Status) { cut(s, 1) }},
 		{"no server to spare", 3, func(s *health.Status) { cut(s, 2) }},
-		{"Only 4 servers", 4, func(s *health.Status) { cut(s, 3); s.State = health.LogStalled }},
+		{"This server reaches only 3 of the others", 4, func(s *health.Status) { cut(s, 3); s.State = health.LogStalled }},
 		{"reaches no other", 1, func(s *health.Status) { cut(s, 6); s.State = health.CatchingUp }},
 		{"Server 3 (Group) is behind", 1, func(s *health.Status) { s.Peers[1].Height = 1 }},
 		{"Server 4 (Group) is behind", 1, func(s *health.Status) { s.Peers[2].Published = 1 }},
+		{"needs no help", 1, func(s *health.Status) { // it has the archive, and not yet the ledger
+			s.State, s.Height, s.Peers[2].Published = health.CatchingUp, 0, 0
+		}},
 		{"come back without its disk", 1, func(s *health.Status) { s.Peers[5].Lies = []health.Lie{{About: health.SignedTwice, Count: 1}} }},
 		{"LIED: share ×2, last in round 8", 1, func(s *health.Status) { s.Peers[5].Lies = []health.Lie{{About: "share", Count: 2, Round: 8}} }},
 		{"is open", 1, func(s *health.Status) {
@@ -89,6 +92,47 @@ func TestAdvice(t *testing.T) {
 		r := Assess(s)
 		if err := r.Print(&out); err != nil || len(r.Advice) != c.advice || !strings.Contains(out.String(), c.want) {
 			t.Errorf("want %q and %d pieces of advice, got:\n%s", c.want, c.advice, &out)
+		}
+	}
+}
+
+func TestStatusNamesLastCopies(t *testing.T) {
+	gap, newer := archive.Gap{Round: 4, Post: 1, Reason: "why"}, archive.Gap{Round: 8, Post: 1, Reason: "why"}
+	says := map[rune]health.MissingTexts{
+		'h': {},                                                       // it has the text
+		'w': {Newest: []archive.Gap{gap}, Total: 1},                   // it withholds it
+		'r': {Newest: []archive.Gap{gap, gap, gap}, Total: 3},         // it repeats itself
+		'c': {Newest: []archive.Gap{newer}, Total: 200},               // its list is cut before that round
+		'o': {Newest: []archive.Gap{{Round: 2, Post: 1}}, Total: 200}, // or after it
+	}
+	// This server comes first. A peer may also be down, or be not yet heard.
+	for servers, want := range map[string]string{
+		"hwwwwww": "This server has the only copy of round 4, post 1.",
+		"hwwwwwh": "This server has round 4, post 1. Of the others, only [7] say",
+		"hwwwwhh": "This server has round 4, post 1. Of the others, only [6 7] say",
+		"hwwwdnc": "This server has round 4, post 1. No other is known to have it.",
+		"hwwwwwo": "only [7] say",
+		"hwwwhhh": "",
+		"hrrdddd": "",
+		"hcchhhh": "",
+		"wwwwwww": "",
+		"cwwwwww": "may have the last copy of older texts",
+		"hoooooo": "may have the last copy of older texts",
+	} {
+		s := healthy()
+		s.MissingTexts = says[rune(servers[0])]
+		for i, c := range servers[1:] {
+			s.Peers[i].MissingTexts, s.Peers[i].Connected = says[c], c != 'd'
+			if c != 'n' {
+				s.Peers[i].Build = "v1"
+			}
+		}
+		var out strings.Builder
+		r := Assess(s)
+		r.Print(&out)
+		if got := out.String(); !strings.Contains(got, want) || strings.Contains(got, "keep data/archive") != (want != "") ||
+			!strings.Contains(servers, "d") && !strings.Contains(got, "All is well") {
+			t.Errorf("%s: want %q, got:\n%s", servers, want, got)
 		}
 	}
 }

@@ -36,11 +36,13 @@ var shortPeriodAdvice = fmt.Sprintf("The period is under %v, so two lying server
 type Report struct {
 	*health.Status
 	Advice []string `json:"advice"` // empty if all is well
+	// LastCopies names the texts that could be lost with this server's archive. That is no fault, and may last for good.
+	LastCopies []string `json:"last_copies,omitempty"`
 }
 
 // Assess works out the advice for a status.
 func Assess(s *health.Status) Report {
-	r := Report{s, []string{}}
+	r := Report{Status: s, Advice: []string{}, LastCopies: lastCopies(s)}
 	r.assessSelf()
 	r.assessStuck()
 	if s.LogAheadSeconds > 0 {
@@ -110,10 +112,10 @@ func (r *Report) assessSelf() {
 	case r.State == health.DiskFailing:
 		r.advise("This server cannot write (%s). Make room on its disk; it recovers by itself.", sanitize.Text(r.Problem))
 	case reached == 1 && !slices.ContainsFunc(r.Peers, func(p health.PeerStatus) bool { return p.OtherVersion }):
-		r.advise("This server reaches no other. Check its network and firewall, and that the others run with this fingerprint.")
+		r.advise("This server reaches no other. Check its network and firewall, and that the others run with this fingerprint, at the addresses in federation.toml.")
 	case reached < federation.Quorum:
-		r.advise("Only %d servers reach each other, and rounds need %d. Nothing is lost: they resume when enough are back.",
-			reached, federation.Quorum)
+		r.advise("This server reaches only %d of the others, and needs %d to make rounds. Nothing is lost: it goes on when it reaches enough.",
+			reached-1, federation.Quorum-1)
 	case r.State == health.CatchingUp && r.Problem != "":
 		r.advise("This server cannot take part yet (%s). It keeps trying. Until it is serving it counts as faulty: no other should be stopped.",
 			sanitize.Text(r.Problem))
@@ -140,9 +142,8 @@ func (r *Report) assessSelf() {
 func (r *Report) mayFetchFrom(p health.PeerStatus) bool {
 	own, theirs := r.MissingTexts, p.MissingTexts
 	return slices.ContainsFunc(own.Newest, func(gap archive.Gap) bool {
-		same := func(other archive.Gap) bool { return other.Round == gap.Round && other.Post == gap.Post }
-		couldBeUnlisted := theirs.Total > len(theirs.Newest) && theirs.Total >= own.Total
-		return gap.Reason == "" && !slices.ContainsFunc(theirs.Newest, same) && !couldBeUnlisted
+		couldBeUnlisted := isCut(theirs) && theirs.Total >= own.Total
+		return gap.Reason == "" && !lists(theirs.Newest, gap) && !couldBeUnlisted
 	})
 }
 
@@ -190,7 +191,9 @@ func (r *Report) assessPeers() {
 }
 
 func (r *Report) lags(p health.PeerStatus) bool {
-	return p.Height+lagBlocks < r.PeerHeight || p.Published+lagRounds < r.NextRound
+	// Published comes from this server's ledger, so it means nothing while that is behind.
+	ledgerCurrent := r.State != health.CatchingUp && r.Height+lagBlocks >= r.PeerHeight
+	return p.Height+lagBlocks < r.PeerHeight || ledgerCurrent && p.Published+lagRounds < r.NextRound
 }
 
 func (r *Report) peerCondition(p health.PeerStatus) string {
@@ -263,6 +266,8 @@ func (r *Report) Print(out io.Writer) error {
 	if len(r.Advice) == 0 {
 		fmt.Fprint(w, "\nAll is well.\n")
 	}
+	printTable(w, "IF YOU MOVE OR REBUILD THIS SERVER, keep data/archive. See \"Back up and restore\" in the operators' guide.",
+		r.LastCopies, func(note string) string { return "- " + note })
 	return w.Flush()
 }
 

@@ -1,0 +1,66 @@
+package operator
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/server/health"
+)
+
+// lastCopies names each text that this server has, and that at most two peers say that they have.
+// Those two may be lying. Three must say that they lack it, so liars alone cannot make up a post.
+func lastCopies(s *health.Status) (notes []string) {
+	var seen []archive.Gap
+	cutLists := 0
+	for _, p := range s.Peers {
+		if isCut(p.MissingTexts) {
+			cutLists++
+		}
+		for _, gap := range p.MissingTexts.Newest {
+			if !lists(seen, gap) {
+				seen = append(seen, gap)
+			}
+		}
+	}
+	unsure := cutLists > federation.Faulty
+	for _, gap := range seen {
+		lacking, holders := 0, []int{}
+		for _, p := range s.Peers {
+			if lists(p.MissingTexts.Newest, gap) {
+				lacking++
+			} else if heard := p.Build != ""; heard && p.Connected && covers(p.MissingTexts, gap) {
+				holders = append(holders, p.Server)
+			}
+		}
+		post := fmt.Sprintf("round %d, post %d", gap.Round, gap.Post)
+		switch {
+		case lacking <= federation.Faulty || len(holders) > federation.Faulty:
+		case gap.Round >= s.NextRound || lists(s.MissingTexts.Newest, gap):
+		case !covers(s.MissingTexts, gap):
+			unsure = true
+		case lacking == len(s.Peers):
+			notes = append(notes, fmt.Sprintf("This server has the only copy of %s.", post))
+		case len(holders) == 0:
+			notes = append(notes, fmt.Sprintf("This server has %s. No other is known to have it.", post))
+		default:
+			notes = append(notes, fmt.Sprintf("This server has %s. Of the others, only %v say that they have it.", post, holders))
+		}
+	}
+	if unsure {
+		notes = append(notes, "Servers lack more texts than they can list, so this one may have the last copy of older texts.")
+	}
+	return notes
+}
+
+func lists(gaps []archive.Gap, gap archive.Gap) bool {
+	return slices.ContainsFunc(gaps, func(g archive.Gap) bool { return g.Round == gap.Round && g.Post == gap.Post })
+}
+
+func isCut(m health.MissingTexts) bool { return m.Total > len(m.Newest) }
+
+// covers reports whether m would list the gap, if its server lacked that text.
+func covers(m health.MissingTexts, gap archive.Gap) bool {
+	return !isCut(m) || len(m.Newest) > 0 && m.Newest[len(m.Newest)-1].Round < gap.Round
+}
