@@ -25,7 +25,7 @@ func TestJSONWithAFieldTwiceIsRefused(t *testing.T) {
 // Go reads each of these as U+FFFD. Another parser shows something else, or nothing.
 func TestJSONWithABrokenCharacterIsRefused(t *testing.T) {
 	log := recordtest.New(federationtest.New(federationtest.Options{}))
-	signed := string(must.Get(log.Publish("\ufffd \U0001f600 \\ud800").MarshalJSON()))
+	signed := string(must.Get(log.Publish("\ufffd00dc00 \U0001f600 \\ud800").MarshalJSON()))
 	for written, valid := range map[string]bool{`\ufffd`: true, `\ud800`: false, `\uDFFF`: false, "\xff": false} {
 		altered := strings.NewReplacer("\ufffd", written, "\U0001f600", `\ud83d\uDE00`).Replace(signed)
 		if err := new(record.Round).UnmarshalJSON([]byte(altered)); (err == nil) != valid {

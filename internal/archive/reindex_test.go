@@ -1,13 +1,17 @@
 package archive
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/spool"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -121,5 +125,26 @@ func TestAnUnreadRoundIsNotTakenUnlessItsCopyIsWritten(t *testing.T) {
 	check(t, os.MkdirAll(separatePath(dir, 1)+".new/x", 0o700))
 	if a.Append(log.Rounds[1]) == nil || a.NextRound() != 1 {
 		t.Error("the failure went unreported")
+	}
+}
+
+// A tiringReader fails after some reads.
+type tiringReader struct {
+	io.ReaderAt
+	left int
+}
+
+func (r *tiringReader) ReadAt(p []byte, offset int64) (int, error) {
+	if r.left--; r.left < 0 {
+		return 0, io.ErrNoProgress
+	}
+	return r.ReaderAt.ReadAt(p, offset)
+}
+
+func TestAnOriginalIsFoundInALongFile(t *testing.T) {
+	zeros := make([]byte, 3*durable.BlockSize)
+	file := slices.Concat(zeros, spool.Salt(1).Frame(nil, []byte("a round")), zeros)
+	if b, offset, _ := findOriginal(&tiringReader{bytes.NewReader(file), 100}, 1, 0); string(b) != "a round" || offset != int64(len(zeros)) {
+		t.Errorf("it finds %q at %d", b, offset)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // failReads makes every read of a separate file fail with EIO, until the function that it returns is called.
@@ -88,5 +90,38 @@ func TestAReadErrorBeyondALostIndexCostsNoText(t *testing.T) {
 		if a.load() == nil {
 			t.Errorf("without %s, it would overwrite all after the first %d rounds", name, a.next)
 		}
+	}
+}
+
+// The disk has recovered by the time that the forgotten round is fetched.
+func TestAFetchedRoundDoesNotEraseAFullerOriginal(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(1)
+	a, others := open(t, dir), log.Without(log.Rounds[0], "", 3)
+	fill(t, a, log.Rounds)
+	a.next, a.unreadTo = 0, 1
+	check(t, a.Withhold(Withheld{{0, 2}: "why"}))
+	check(t, os.WriteFile(filepath.Join(dir, separateDir), nil, 0o600))
+	if a.Append(others) == nil {
+		t.Error("it took a round that it could not store")
+	}
+	check(t, os.Remove(filepath.Join(dir, separateDir)))
+	check(t, a.Append(others))
+	check(t, a.Fill(others))
+	wantRound(t, a, log.Without(log.Rounds[0], "why", 2))
+
+	a.next = 0
+	before := must.Get(os.Stat(separatePath(dir, 0)))
+	if check(t, a.Withhold(a.withheld)); !os.SameFile(before, must.Get(os.Stat(separatePath(dir, 0)))) {
+		t.Error("an unchanged list wrote the file of a forgotten round again")
+	}
+}
+
+func TestMendingErasesNoOriginalWithoutAWithheldPost(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(5)
+	fill(t, open(t, dir), log.Rounds)
+	a := harms["a bit of two index entries"](t, dir)
+	check(t, a.Fill(log.Rounds[1]))
+	if !bytes.Contains(must.Get(os.ReadFile(filepath.Join(dir, "rounds"))), []byte("worse 1")) {
+		t.Error("the original is erased")
 	}
 }
