@@ -20,11 +20,13 @@ A start looks beyond the index's end. It verifies each round that it finds there
 A round that a start cannot read keeps its bytes and its entry. The peer's copy goes into a file apart. If that copy lacks a text, the original is read again whenever a peer is asked for it, and at each start.
 An original is now overwritten only if this operator withholds one of its posts.
 
-The files in `apart/` of rounds that are still forgotten were erased. Now each stays until its round is fetched, and gives that copy its texts. It is erased sooner only if one of its posts is withheld.
+The files in `apart/` of rounds that are still forgotten were erased. Now each stays until its round is fetched, and gives that copy its texts. [Bug 175](bug-175-erased-unread.md) mended what withholding still erased.
 
 ## Cost
 
 A start without its index verifies every round before it serves. The search ends at the first round that is damaged too, and the rounds after that one are fetched again.
+A text in them that no peer has is lost. That is the known issue `index-and-round`, and no fix has been tried.
+The search could go on byte by byte, and leave the damaged round to be mended. It must bound the checksums that chosen posts can make it compute.
 
 ## Test
 

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
@@ -124,4 +125,16 @@ func TestMendingErasesNoOriginalWithoutAWithheldPost(t *testing.T) {
 	if !bytes.Contains(must.Get(os.ReadFile(filepath.Join(dir, "rounds"))), []byte("worse 1")) {
 		t.Error("the original is erased")
 	}
+}
+
+func TestALostIndexAndOneDamagedRoundCostNoOtherRoundsText(t *testing.T) {
+	knownbug.Mark(t, "index-and-round")
+	dir, log := t.TempDir(), postsLog(3)
+	fill(t, open(t, dir), log.Rounds)
+	check(t, os.Remove(filepath.Join(dir, "index")))
+	flipAt(filepath.Join(dir, "rounds"), 20)
+	a := open(t, dir)
+	fill(t, a, log.Rounds[:2])
+	check(t, a.Append(log.Without(log.Rounds[2], "", 3)))
+	wantRound(t, a, log.Rounds[2])
 }
