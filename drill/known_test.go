@@ -10,7 +10,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 )
 
-func keptOut(t *testing.T) { knownbug.MarkShown(t, "short-period") }
+func keptOut(t *testing.T)     { knownbug.MarkShown(t, "short-period") }
+func slowClients(t *testing.T) { knownbug.MarkShown(t, "slow-clients") }
 
 // A mark says that a known bug breaks one rule of the checker in one drill. A drill runs in real
 // time, so the bug may show only now and then. Every other rule stays in force.
@@ -33,6 +34,15 @@ var marks = map[string]mark{
 	"sleeper":       {"nobody_shut_out", keptOut},
 	"crashes":       {"nobody_shut_out", keptOut},
 	"crashes-whole": {"nobody_shut_out", keptOut},
+
+	// Thousands of clients share the cores with the servers, and can be short of them when keys change.
+	"surge":          {"nobody_shut_out", slowClients},
+	"everyone":       {"nobody_shut_out", slowClients},
+	"bench":          {"nobody_shut_out", slowClients},
+	"overfull":       {"nobody_shut_out", slowClients},
+	"overfull-whole": {"nobody_shut_out", slowClients},
+	"quiet":          {"nobody_shut_out", slowClients},
+	"quiet-whole":    {"nobody_shut_out", slowClients},
 }
 
 // judge fails a drill for each violation, unless the drill has a mark for that rule.

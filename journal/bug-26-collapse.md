@@ -31,7 +31,7 @@ A client says in its hello if it has another connection. So clients without one 
 **A server does not vouch while its clients are still coming back.** That holds only for three periods after its own trouble.
 
 **Clients add less work.** They queue at three servers at most, stop looking in a general stall, keep their backups, and hang up on a dial that they no longer need.
-A missed round that aborted is no reason to ask about copies.
+A missed round that aborted is no reason to ask about copies, and a client that must ask keeps its entry.
 
 The setting `slow_log` is gone. An old file that has it still loads.
 
@@ -43,17 +43,21 @@ These were considered, and not built:
 
 ## Results
 
-The times are periods of 10 s, from the end of the trouble to the deadline of the next round that was published. No published round lacked a client, except as the last paragraph says.
+The times are periods of 10 s, from the end of the trouble to the deadline of the next round that was published. That round was out 0.4 to 1.7 periods later.
+Each line is from one to four runs. No round that was published under a limit lacked a client.
 
 | trouble | aborted | periods |
 | --- | --- | --- |
 | all seven killed for 1 s | 2 | 3.4 |
 | all seven paused for 10 s | 2 | 1.7 |
-| half the CPU for 20 s | 1 | 1 or 2 |
-| 0.55 times for 100 s | 7 | 2 |
+| half the CPU for 20 s | 1 to 3 | 1 or 2 |
+| 0.55 times for 100 s | 7 to 10 | 2 |
 | a change of keys | 0 to 2 | 0 to 2 |
 
-After the restart, replaying the log took a server 1.1 s of CPU, which is 6 s at that limit.
+The restart takes more than the three periods that we aimed for. A server spends 1.1 s of CPU, or 6 s at that limit, on replaying 4,000 enrolments. The two open rounds then abort, and new terms must be a whole period away.
+We tried aborting those rounds one block sooner. One run of three then took 2.4 periods. Another published a round with 3,460 clients, because a client hung up on its entry to ask about copies. We mended that, and took the shortcut out.
+
+`smoke` passed ten times in ten on two cores, with each kind of table.
 
 ## Cost
 
@@ -65,14 +69,17 @@ After the restart, replaying the log took a server 1.1 s of CPU, which is 6 s at
 
 ## What is left
 
-A client that is short of CPU itself looks absent. With half of their CPU the drill's clients made three rounds abort as too few, and the next was full. A milder shortage leaves those clients out of a published round.
-The drill's clients share one process, so a busy machine does that to them. In one run of the pause, beside other drills on six cores, that process ran 1.8 s late at a change of keys. The round lacked one client of 4,000.
+A client that is short of CPU itself looks absent. That is the known issue `slow-clients`. With half of their CPU the drill's clients made three or four rounds abort as too few, and the next was full.
+A milder shortage leaves those clients out of a published round. No server can tell them from clients that have left, and waiting does not help, since a client sends nothing after the deadline.
+
+The drill's clients share one process, so a busy machine does that to them when keys change. *Quiet* on four cores published rounds with 1,832 and 1,610 of 2,000. Those clients had not uploaded, and their process ran up to 0.9 s late.
+*Surge* on ten cores aborted both rounds with new keys as too few, and the next was full each time. CI books five and sixteen cores for them. Seven large drills keep a mark.
 
 Handshakes on the peer port and the web port have their old limits, and take no turns.
 
 ## Test
 
-CI plays the drills `starved`, `starve` and `starve-restart`. The checker counts a squeeze as an outage. So it does a change of keys, if the servers have a limit. Neither excuses a thin round.
+CI plays the drills `starved`, `starve` and `starve-restart`. Servers have two threads in the first, and one in the others. The checker counts a squeeze as an outage. So it does a change of keys, if the servers have a limit. Neither excuses a thin round.
 
 The servers' rules have `TestOtherWorkGoesBetweenHandshakes`, `TestNeitherRankWaitsBehindTheOther`, `TestACallerWhoHasHungUpGetsNoTurn`, `TestTheCloseWaitsForABacklog` and `TestAQueueOfHandshakesCountsOnlySoonAfterTrouble`.
 The client's are in `client/overload_test.go` and `internal/client/session/overload_test.go`.
