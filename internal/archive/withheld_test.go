@@ -178,6 +178,9 @@ func TestForgottenRoundsLeaveNoFileApart(t *testing.T) {
 		t.Error("it overwrote a place that it could not find")
 	}
 	a = open(t, dir)
+	if _, total := a.Gaps(0); total > 0 {
+		t.Error("it reports the gaps of rounds that it lacks")
+	}
 	if check(t, a.Withhold(Withheld{{3, 3}: "why"})); onDisk(dir, "worse 3") {
 		t.Error("a forgotten round keeps a text that is withheld")
 	}
