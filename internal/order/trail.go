@@ -26,10 +26,12 @@ const (
 
 func trailOffset(height int64) int64 { return height % trailLength * trailEntry }
 
-// trailEntryOf has the height under its checksum, so a gap or an overwritten entry is no entry.
-func trailEntryOf(height int64, hash []byte) []byte {
-	b := append(binary.BigEndian.AppendUint64(nil, uint64(height)), hash[:trailHash]...)
-	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))[8:]
+// trailEntryOf has the chain and the height under its checksum. So a gap is no entry, nor is
+// an overwritten one, or one from another era.
+func (c *chain) trailEntryOf(height int64, hash []byte) []byte {
+	place := binary.BigEndian.AppendUint64([]byte(c.chainID), uint64(height))
+	b := append(place, hash[:trailHash]...)
+	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))[len(place):]
 }
 
 // extendTrail notes a block. A failure only leaves a gap, and the peers have trails too. The entries
@@ -40,7 +42,7 @@ func (c *chain) extendTrail(commit *types.Commit) {
 		return
 	}
 	defer f.Close()
-	f.WriteAt(trailEntryOf(commit.Height, commit.BlockID.Hash), trailOffset(commit.Height))
+	f.WriteAt(c.trailEntryOf(commit.Height, commit.BlockID.Hash), trailOffset(commit.Height))
 	if commit.Height%c.cfg.SnapshotEvery == 0 {
 		f.Sync()
 	}
@@ -53,7 +55,7 @@ func (c *chain) trailAt(height int64) []byte {
 		defer f.Close()
 		f.ReadAt(entry, trailOffset(height))
 	}
-	if string(entry) != string(trailEntryOf(height, entry)) {
+	if string(entry) != string(c.trailEntryOf(height, entry)) {
 		return nil
 	}
 	return entry[:trailHash]

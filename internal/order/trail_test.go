@@ -84,3 +84,13 @@ func TestASnapshotThatNobodyServesIsNotTaken(t *testing.T) {
 		t.Errorf("the server is at block %d", height)
 	}
 }
+
+// Each era counts its blocks from 1. An old backup that is unpacked over a folder brings back an earlier era's trail.
+func TestATrailOfAnotherEraNamesNoBlock(t *testing.T) {
+	t.Parallel()
+	c := handMadeLog(t, 7, noFork).chain
+	c.chainID = chainID([32]byte{'n', 'e', 'x', 't'})
+	if hash := c.trailAt(7); hash != nil {
+		t.Errorf("block 7 is %x, which two liars could repeat to stop a server", hash)
+	}
+}
