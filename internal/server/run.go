@@ -2,12 +2,19 @@ package server
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
+
+// shortageInterval is how often a server tries again to begin an era, while the machine is short of something.
+const shortageInterval = time.Second
 
 // Run runs a server until ctx ends, and then returns nil. It returns an error only if the
 // server cannot start, or has proof of a second history.
@@ -32,6 +39,13 @@ func Run(ctx context.Context, config Config) error {
 			runEra = runUnseated
 		}
 		next, err := runEra(ctx, config, webPort)
+		for config.warm && shortage(err) != nil {
+			config.Logger.Warn("cannot begin the new era yet, and will try again", "err", shortage(err))
+			if !wait.Sleep(ctx, shortageInterval) {
+				return nil
+			}
+			next, err = runEra(ctx, config, webPort)
+		}
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
@@ -51,4 +65,15 @@ func Run(ctx context.Context, config Config) error {
 			config.Logger.Warn("cannot keep the change in the federation file", "err", err)
 		}
 	}
+}
+
+// shortage returns the cause of err if the machine lacks files, room or memory, and otherwise nil. An era
+// fails so only before the server has voted in it. The rest of err is advice for damage, and would mislead.
+func shortage(err error) error {
+	for _, cause := range []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOSPC, syscall.EDQUOT, syscall.ENOMEM, syscall.ENOBUFS} {
+		if errors.Is(err, cause) {
+			return cause
+		}
+	}
+	return nil
 }
