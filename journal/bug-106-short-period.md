@@ -22,7 +22,7 @@ Vouching for late terms was not tried. Clients could not get in, and the round w
 
 ## Fix
 
-`federation assemble`, `ceremony open` and `vote rules` refuse a period under 20 s, and say why. At 20 s a record has 30 s from its deadline, and each of three turns lasts over 3 s.
+`federation assemble`, `ceremony open`, [`ceremony join`](bug-186-opener-chose-short-period.md) and `vote rules` refuse a period under 20 s, and say why. At 20 s a record has 30 s from its deadline, and each of three turns lasts over 3 s.
 
 - **One machine is exempt.** If every server's address is a loopback one, any period goes. So a rehearsal needs no switch, and no real federation can use one. The demo and the drill lay out their folders without these commands.
 - **An older federation runs on.** The file format and the ledger still take any period. `status` and `federation show` advise a vote for a longer one. Its operators can vote on other changes meanwhile.

@@ -175,6 +175,14 @@ func TestADishonestOpenerInstallsNothing(t *testing.T) {
 	})
 }
 
+// The opener's own check is of no use if the opener is a liar.
+func TestAnOpenerCannotChooseAShortPeriodForOthers(t *testing.T) {
+	p, _ := newTestParticipant(t, "yes\n")
+	p.card = must.Get(operator.Site{Name: "own", Host: "own.example", Port: 7401}.Card(p.key))
+	v := reply{Stage: founded, Federation: string(must.Get(draftFederation(rules, []federation.ServerCard{p.card})).Marshal())}
+	wantError(t, runFor(t, p, func(context.Context, request) (reply, error) { return v, nil }), "choose 20s or more")
+}
+
 // usurped returns a federation whose founding keys are all one liar's, and which has then
 // seated a card. Its fingerprint is the same for any card.
 func usurped(card federation.ServerCard) *federation.Federation {

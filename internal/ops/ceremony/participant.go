@@ -98,6 +98,9 @@ func (p *participant) showFederation(file string) error {
 	if err != nil || !bytes.Equal(fed.Server(n).Marshal(), p.card.Marshal()) {
 		return errors.New("the opener's federation does not have your card as you made it. " + distrust)
 	}
+	if err := federation.CheckPeriod(fed.Period, p.card); err != nil {
+		return fmt.Errorf("%w. %s", err, distrust)
+	}
 	if err := operator.CheckNoOtherFederation(p.Home, fed); err != nil {
 		return err
 	}
