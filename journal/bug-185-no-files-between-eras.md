@@ -14,10 +14,13 @@ A server begins an era as it would start, and a start that fails ends the proces
 If any step fails for lack of files, room or memory, the server takes all the steps again, once a second. It logs the cause each time.
 That is as safe as a restart, because those steps all come before its first vote in the era. Other errors still end the process, and so does any error at its first start.
 
+The rerun showed one more case. A server that could not open the log's `landmarks` took that file for damaged, and would have replaced it with an empty one.
+Such an error now fails the step, unless it means damage.
+
 ## Cost
 
 The server's ports are shut between tries, so `status` takes it for stopped.
 
 ## Test
 
-`TestAChangeOfEraOutlastsAShortageOfFiles` failed before the fix.
+`TestAChangeOfEraOutlastsAShortageOfFiles` and `TestLandmarksThatCannotBeOpenedAreNotTakenForDamaged` failed before the fix.

@@ -120,7 +120,9 @@ func (c *chain) verify(commit *types.Commit) error {
 // load restores the newest intact snapshot on disk and replays the intact blocks after it. What is
 // torn or corrupt is left for catching up to replace.
 func (c *chain) load() error {
-	c.landmarks.load(&c.cfg)
+	if err := c.landmarks.load(&c.cfg); err != nil {
+		return fmt.Errorf("cannot read the log in %s: %w", c.cfg.Dir, err)
+	}
 	c.endorsements.load(&c.cfg)
 	var from *snapshot
 	err := c.disk.load(func(body, commit []byte) (err error) {

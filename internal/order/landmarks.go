@@ -81,13 +81,15 @@ func (ls *landmarks) add(m landmark) {
 }
 
 // load reads as many as are intact. The peers have them too.
-func (ls *landmarks) load(cfg *Config) {
+func (ls *landmarks) load(cfg *Config) error {
 	path := filepath.Join(cfg.Dir, landmarksFile)
 	s, err := spool.NewReader(path)
 	if os.IsNotExist(err) {
-		return
+		return nil
 	} else if err == nil {
 		defer s.Close()
+	} else if !durable.Lost(err) {
+		return err
 	}
 	for err == nil && s.Offset < s.Size {
 		record, _ := s.Next()
@@ -99,6 +101,7 @@ func (ls *landmarks) load(cfg *Config) {
 	if ls.unsaved = err != nil; ls.unsaved {
 		cfg.Logger.Warn("a file of the log is damaged, and will be written again: check the disk", "where", path)
 	}
+	return nil
 }
 
 func (ls *landmarks) save(dir string) error {

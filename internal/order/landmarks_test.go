@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -165,7 +166,7 @@ func TestASnapshotComesOnlyFromAPeerThatCompared(t *testing.T) {
 func TestDamagedLandmarksKeepNoServerDown(t *testing.T) {
 	t.Parallel()
 	var absent landmarks
-	if absent.load(&Config{Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}); absent.unsaved {
+	if err := absent.load(&Config{Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}); err != nil || absent.unsaved {
 		t.Error("a file that was never written counts as damaged")
 	}
 	dir := handMadeLog(t, 22, 5).cfg.Dir
@@ -210,5 +211,17 @@ func TestNoSnapshotOfASecondHistoryIsTakenOnceItsLandmarkIsGone(t *testing.T) {
 		if l.chain.head().height != 7 || !errors.Is(stopped, ErrForked) || !maps.Equal(filesOf(l), before) {
 			t.Errorf("the server with the true log is at block %d: %v", l.chain.head().height, stopped)
 		}
+	}
+}
+
+// A file that cannot be opened just now, as when a server has too many open, must not be replaced.
+func TestLandmarksThatCannotBeOpenedAreNotTakenForDamaged(t *testing.T) {
+	t.Parallel()
+	l := handMadeLog(t, 22, 5)
+	path := filepath.Join(l.cfg.Dir, landmarksFile)
+	must.Get(0, os.Remove(path))
+	must.Get(0, os.Symlink(path, path))
+	if err := must.Get(New(l.cfg, l.chain.app)).chain.load(); !errors.Is(err, syscall.ELOOP) {
+		t.Errorf("the log went on without its landmarks: %v", err)
 	}
 }
