@@ -21,3 +21,4 @@ None.
 ## Test
 
 `TestAnOpenerCannotChooseAShortPeriodForOthers` failed before the fix.
+The stranger who takes a seat in the commands' test of a ceremony now has a loopback address, because that ceremony has a period of 3 s.

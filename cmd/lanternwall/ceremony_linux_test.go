@@ -223,7 +223,7 @@ func TestWaysToEndACeremony(t *testing.T) {
 	// The address has leaked, and a stranger is quicker than operator 7.
 	address = c.open(1)
 	c.join(address, 2, 3, 4, 5, 6)
-	c.run(true, "", "init", "--home", "stranger", "--name", "Group 7", "--host", "stranger.example")
+	c.run(true, "", "init", "--home", "stranger", "--name", "Group 7", "--host", "127.0.0.2")
 	at, _, _ := strings.Cut(address, "/")
 	c.run(false, "another code", "ceremony", "join", at+"/"+strings.Repeat("a", 26), "--home", "stranger")
 	c.run(false, "no keyboard", "ceremony", "join", address, "--home", "stranger")
