@@ -36,6 +36,9 @@ var marks = map[string]mark{
 	"crashes-whole": {"nobody_shut_out", keptOut},
 
 	// Thousands of clients share the cores with the servers, and can be short of them when keys change.
+	"starved":        {"nobody_shut_out", slowClients},
+	"starve":         {"nobody_shut_out", slowClients},
+	"starve-restart": {"nobody_shut_out", slowClients},
 	"surge":          {"nobody_shut_out", slowClients},
 	"everyone":       {"nobody_shut_out", slowClients},
 	"bench":          {"nobody_shut_out", slowClients},

@@ -44,7 +44,7 @@ These were considered, and not built:
 ## Results
 
 The times are periods of 10 s, from the end of the trouble to the deadline of the next round that was published. That round was out 0.4 to 1.7 periods later.
-Each line is from one to four runs. No round that was published under a limit lacked a client.
+Each line is from one to four runs. One round that was published under a limit lacked clients: see the end.
 
 | trouble | aborted | periods |
 | --- | --- | --- |
@@ -74,6 +74,10 @@ A milder shortage leaves those clients out of a published round. No server can t
 
 The drill's clients share one process, so a busy machine does that to them when keys change. *Quiet* on four cores published rounds with 1,832 and 1,610 of 2,000. Those clients had not uploaded, and their process ran up to 0.9 s late.
 *Surge* on ten cores aborted both rounds with new keys as too few, and the next was full each time. CI books five and sixteen cores for them. Seven large drills keep a mark.
+
+The last run of *starve-restart*, on five cores, published the round with new keys with 3,838 of 4,000. The missing clients had not uploaded by the deadline. Their process ran up to 2.3 s late, and seems to have run out of files.
+We did not establish whether the servers' late replies to offers had a part. If so, a client should upload on a *send* that comes just after the deadline, and the close should wait for it. That was not built.
+So the three drills of overload have the mark too. `no_thin_round` stays in force in them.
 
 Handshakes on the peer port and the web port have their old limits, and take no turns.
 
