@@ -157,6 +157,8 @@ func Open(cfg Config) (*Client, error) {
 	_, err = cfg.Folder.ReadFile(folder.OutboxFile)
 	c.lostOutbox = errors.Is(err, fs.ErrNotExist)
 	c.state.BegunAnew = c.state.BegunAnew || c.lostOutbox
+	// A folder that does not know its last header follows none. Zeros would let it follow a copy's.
+	c.state.LastHeader = cmp.Or(c.state.LastHeader, [4]byte{1})
 	c.state.UseFederation(c.fed) // the owner may have put a new file in the folder
 	c.state.Outbox.Start(random())
 	c.unsent = c.state.Outbox.Unused()

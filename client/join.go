@@ -167,7 +167,6 @@ func create(cfg Config, fed *federation.Federation, id *folder.Identity) error {
 	if err != nil {
 		state = new(folder.State) // left by a try that got no further, with another key
 	}
-	state.LastHeader = cmp.Or(state.LastHeader, [4]byte{1}) // its first header follows none, where zero would follow any
 	if err := cfg.Folder.WriteFile(folder.FederationFile, fed.Marshal()); err != nil {
 		return err
 	}
