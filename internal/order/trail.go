@@ -2,7 +2,10 @@ package order
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -69,4 +72,21 @@ func (c *chain) setAside() (path string, err error) {
 	}
 	path = aside.path(c.state.LastBlockHeight)
 	return path, durable.WriteFile(path, spool.Plain.Frame(nil, s.body(), commitBytes(c.head().commit)))
+}
+
+// Erase removes the log in dir. What the log has set aside may be the last copy of the true history. So that
+// folder first moves next to dir, as "aside-" and the first free number. It holds no secret.
+func Erase(dir string) error {
+	aside, parent := filepath.Join(dir, asideDir), filepath.Dir(dir)
+	if _, err := os.Lstat(aside); !errors.Is(err, fs.ErrNotExist) {
+		for n := 1; ; n++ {
+			if err = os.Rename(aside, filepath.Join(parent, fmt.Sprint(asideDir, "-", n))); !errors.Is(err, fs.ErrExist) {
+				break
+			}
+		}
+		if err = errors.Join(err, durable.SyncDir(parent)); err != nil {
+			return err
+		}
+	}
+	return durable.Remove(dir)
 }

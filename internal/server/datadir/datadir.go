@@ -168,7 +168,7 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 }
 
 // EraseErasBefore destroys the sealing keys, seeds and log in the data folder at path,
-// and the snapshots of the eras before era.
+// and the snapshots of the eras before era. Ledgers that the log has set aside are kept.
 func EraseErasBefore(path string, era int) error {
 	return errors.Join(eraseEras(path, era, math.MaxUint64), durable.Remove(filepath.Join(path, roundsDir)))
 }
@@ -182,7 +182,7 @@ func eraseEras(path string, era int, next uint64) error {
 	err = errors.Join(
 		keys.Erase(math.MaxUint64, nil),
 		eraseRounds(path, math.MaxUint64, next),
-		durable.Remove(filepath.Join(path, LogDir)),
+		order.Erase(filepath.Join(path, LogDir)),
 	)
 	for earlier := range era {
 		err = errors.Join(err, durable.Remove(filepath.Join(path, eraSnapshotFile(earlier))))
