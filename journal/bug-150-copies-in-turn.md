@@ -34,8 +34,11 @@ None of bug 6's other rules could go. They cover the rounds before N, and tell t
 - The outbox has four more bytes.
 - A copy that lost round N also loses N + 1. It then hears of the other copy, and keeps its posts.
 - A client that starts just before a round is published fetches that round's digests.
-- A folder that does not know its last header names none, once. That is so after the upgrade, and after its outbox was lost. In that one round the first case can still happen.
-- An [absent server](bug-129-censored-crowd.md) counts as a holder, and among the two faulty. Two liars beside it could get both headers admitted, if the second is held before the first one's round closes.
+- A folder that does not know its last header can lose a round: see [bug 195](bug-195-unnamed-header.md).
+
+## What stays open
+
+Two liars beside an absent server can get both headers admitted. That is [bug 197](bug-197-copies-beside-absent.md).
 
 ## Test
 

@@ -33,10 +33,25 @@ A client that began late does not hurry so, since the whole crowd is then late. 
 A censor can ask at once, and shut its receive window until the third server has the line. The client's kernel then sends it the rest. We found this when we attacked the fix above.
 It costs a round at 32 kbit/s with the widest table, and at 512 kbit/s with whole tables. At twice those speeds it costs none. Each miss demotes one censor.
 
-The client cannot tell such a server from an honest one on a slower line. A factored upload fits in the kernel's buffer, so it cannot even see that bytes are waiting. Two fixes were worked out, and not built:
+The client cannot tell such a server from an honest one on a slower line. A factored upload fits in the kernel's buffer, so it cannot even see that bytes are waiting. Five fixes were built, and played on the tests' model of a line. None was kept.
 
-- **Reset each connection at the end of its turn.** A line that needs over one turn for an upload would then never get in, where now it does. And a crowd would shake hands anew whenever receipts are late.
-- **Leave the time of three uploads for the last turn.** The first two turns would last 3 s, so the crowd would dial at every slow block.
+The table has the rounds missed of 12. The censors shut their windows for 3, 5, 7 or 9 s, and the worst is shown. The other columns have seven honest servers.
+
+| | censors, widest table, 32 kbit/s | censors, whole tables, 512 kbit/s | widest table, 20 kbit/s | widest table, 16 kbit/s | whole tables, 200 kbit/s |
+| --- | --- | --- | --- | --- | --- |
+| as it is | 1 | 1 | 0 | 0 | 0 |
+| reset each connection at the end of its turn | 3 | 0 | 2 | 12 | 12 |
+| reset the first two when the third turn begins | 1 | 0 | 3 | 3 | 5 |
+| reset only those that are still writing then | 1 | 0 | 0 | 0 | 0 |
+| end the first two turns after 3 s | 0 | 0 | 0 | 4 | 11 |
+| end them sooner by the time of an upload | 0 | 0 | 0 | 3 | 7 |
+
+The censors cost a client one round, and are then demoted. Four of the fixes keep a slower line out again and again, with no censor at all.
+
+Resetting only those that are still writing looked free, for whole tables. But the censors can be the first and the third choice. The first slows the honest upload, and the client then resets that one.
+At 512 kbit/s that cost a round in 3 of 18 tries, and at 400 kbit/s in 8. Today it costs none.
+
+Turns of 3 s also fail `TestTrapOneSlowBlockCausesNoSecondUpload`. The last fix loses a round at 32 kbit/s to censors that hold back the header instead, which today they cannot.
 
 ## Cost
 

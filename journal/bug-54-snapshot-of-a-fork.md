@@ -32,6 +32,7 @@ A ledger is given up only if three peers that offer the snapshot have its last b
 
 Such a server still goes on, unless a landmark or a co-signed round contradicts it. Its peers then hold nothing about that height, so an honest absence looks the same.
 To stop there would keep out every server that was away while the others were rebuilt, and two silent liars would make that likelier.
+That is the known issue `forgotten-fork`, and `TestNoSecondHistoryIsFollowedWhenNobodyRemembersTheFirst` is marked. The saved ledger [outlasts a change of era](bug-196-erased-aside.md).
 
 Co-signed rounds alone were not enough. They say nothing of members who enrolled, or posts that were admitted, since the last one.
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
@@ -51,6 +52,19 @@ func TestALedgerThatNobodyRemembersIsSetAside(t *testing.T) {
 	}
 	if kept := loadedLog(t, aside).chain; kept.head().height != 7 || !bytes.Equal(kept.app.Snapshot(), ledger) {
 		t.Errorf("what was set aside is at block %d", kept.head().height)
+	}
+}
+
+// The same, but what counts is that the server should not serve the second history.
+func TestNoSecondHistoryIsFollowedWhenNobodyRemembersTheFirst(t *testing.T) {
+	t.Parallel()
+	knownbug.Mark(t, "forgotten-fork")
+	l, others := handMadeLog(t, 7, noFork), handMadeLog(t, 22, 5)
+	others.chain.landmarks.kept = nil
+	lie := l.chain.trailAt(7)
+	catchUpFrom(l, others, all[:5], withTrails(lie, lie, nil, nil, nil))
+	if height := l.chain.head().height; height != 7 {
+		t.Errorf("the server has followed the second history to block %d", height)
 	}
 }
 

@@ -50,6 +50,8 @@ type upload struct {
 	counts bool        // it takes cells, whatever its text
 	broken bool        // it is malformed in a way that nobody can cancel
 	inside any         // what else its kind knows of it
+
+	previous submission.Name // that a forged factored header names
 }
 
 func (c *client) public() ed25519.PublicKey { return c.key.Public().(ed25519.PublicKey) }

@@ -62,6 +62,8 @@ func (*factoredTables) checkBucketSignature(*serverRun, uint64, uint32) {}
 
 func (k *factoredTables) forge(u *upload, round uint64, terms record.Terms, malicious bool) *submission.Draft {
 	d := submission.NewDraft(k.fed.ID(), round, u.client.number)
+	copy(d.Header.Salt[:], u.previous[:])
+	d.DeriveSeeds()
 	var text table.Text
 	if u.counts {
 		text = table.TextOf(u.post)

@@ -213,12 +213,18 @@ func (l fakePeers) Push(to int, send func(wire.Sender) error) bool {
 	if l.chance(l.w.loss) {
 		return false
 	}
-	l.spawn(func() {
-		conn := l.dial(to)
-		conn.out = l.outgoingHook(l.w.servers[to-1], nil)
-		send(conn)
-		conn.Close()
-	})
+	push := func() {
+		l.spawn(func() {
+			conn := l.dial(to)
+			conn.out = l.outgoingHook(l.w.servers[to-1], nil)
+			send(conn)
+			conn.Close()
+		})
+	}
+	if q := l.w.queues; q != nil && slices.Contains(q.entries, l.number) {
+		return q.add(l.w, l.number, to, push)
+	}
+	push()
 	return true
 }
 
