@@ -24,9 +24,7 @@ The files in `apart/` of rounds that are still forgotten were erased. Now each s
 
 ## Cost
 
-A start without its index verifies every round before it serves. The search ends at the first round that is damaged too, and the rounds after that one are fetched again.
-A text in them that no peer has is lost. That is the known issue `index-and-round`, and no fix has been tried.
-The search could go on byte by byte, and leave the damaged round to be mended. It must bound the checksums that chosen posts can make it compute.
+A start without its index verifies every round before it serves. At first the search ended at a round that was damaged too: see [bug 205](bug-205-index-and-round.md).
 
 ## Test
 

@@ -73,7 +73,7 @@ type Archive struct {
 	recent   [cachedRounds][]byte // round n is at n%cachedRounds, if appended since Open
 	gaps     map[uint64]roundGaps
 	damaged  map[uint64]bool // rounds that a read has failed on, and that are not mended
-	outdated map[uint64]bool // damaged rounds that may hold a withheld text, should they become readable
+	outdated map[uint64]bool // damaged rounds that the list has not been applied to, should they become readable
 	mended   int
 	appended wait.Signal // is broadcast at each Append
 }

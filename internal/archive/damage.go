@@ -107,6 +107,7 @@ func (a *Archive) setOutdated(n uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.damaged[n], a.outdated[n] = true, true
+	a.revision.Add(1)
 }
 
 // withholdDamaged applies the list to a damaged round. An original copy that is sound mends it. Bytes that

@@ -13,8 +13,11 @@ import (
 // compare what it has read with a hash of what [Archive.Bytes] returned.
 func (a *Archive) ReadAt(n uint64, p []byte, offset int64) error {
 	a.mu.Lock()
-	next, b := a.next, a.recent[n%cachedRounds]
+	next, b, outdated := a.next, a.recent[n%cachedRounds], a.outdated[n]
 	a.mu.Unlock()
+	if outdated {
+		return errCorrupt
+	}
 	if n < next && n+cachedRounds >= next && offset+int64(len(p)) <= int64(len(b)) {
 		copy(p, b[offset:])
 		return nil

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
@@ -14,34 +15,92 @@ import (
 
 // reindex takes back the sound rounds that follow the index's end. They would be overwritten
 // otherwise, and they may hold the last copy of a text. For that reason it fails if it cannot read them.
+// A damaged round between them gets no index entry, and is mended like any other.
 func (a *Archive) reindex() error {
 	size, err := a.rounds.Seek(0, io.SeekEnd)
 	if err := cmp.Or(err, a.rounds.Sync()); err != nil { // an entry must not reach the disk before its round
 		return err
 	}
 	rounds := &watchedReader{ReaderAt: io.NewSectionReader(a.rounds, 0, size)}
-	for {
-		b, offset, end := findOriginal(rounds, a.next, a.roundsEnd)
-		separate, err := os.ReadFile(separatePath(a.dir, a.next))
+	ahead := a.nextOriginal(rounds, a.next, a.roundsEnd)
+	for n := a.next; ; n++ {
+		separate, err := os.ReadFile(separatePath(a.dir, n))
 		if rounds.err != nil || durable.Lost(err) {
-			return fmt.Errorf("its index ends before round %d, which the disk cannot read: start again once it can", a.next)
-		} else if err == nil {
-			b, _ = spool.Salt(a.next).Cut(separate)
+			return fmt.Errorf("its index ends before round %d, and the disk cannot read what follows", a.next)
 		}
-		r, err := record.ParseRound(b)
-		if err == nil {
-			_, err = r.VerifyForLog(a.Federation())
+		b, _ := spool.Salt(n).Cut(separate)
+		r, own := a.cosigned(n, b), original{offset: a.roundsEnd, end: a.roundsEnd}
+		if ahead.round != nil && ahead.round.Number == n {
+			r, own = cmp.Or(r, ahead.round), ahead
+			ahead = a.nextOriginal(rounds, n+1, own.end)
+		} else if ahead.round != nil && (r == nil || ahead.afterDamage) { // the damage may be this round's original
+			a.damaged[n] = true // until findGaps has read its separate file
+			continue
 		}
-		if err != nil || r.Number != a.next || r.Number > 0 && !r.Follows(a.Federation(), a.newest) {
+		if r == nil || n > 0 && n == a.next && !r.Follows(a.Federation(), a.newest) {
 			return nil
 		}
-		entry := a.indexEntryFor(r, offset, int(end-offset))
-		if _, err := a.index.WriteAt(entry.bytes(), int64(r.Number)*indexEntrySize); err != nil {
+		entry := a.indexEntryFor(r, own.offset, int(own.end-own.offset))
+		if _, err := a.index.WriteAt(entry.bytes(), int64(n)*indexEntrySize); err != nil {
 			return err
 		}
-		a.next, a.newest, a.roundsEnd = a.next+1, r, end
-		a.reindexed++
+		a.reindexed += n + 1 - a.next
+		a.next, a.newest, a.roundsEnd = n+1, r, own.end
 	}
+}
+
+// cosigned returns the round that b encodes, if that is the federation's round n.
+func (a *Archive) cosigned(n uint64, b []byte) *record.Round {
+	r, err := record.ParseRound(b)
+	if err == nil {
+		_, err = r.VerifyForLog(a.Federation())
+	}
+	if err != nil || r.Number != n {
+		return nil
+	}
+	return r
+}
+
+// An original is a round's copy in "rounds".
+type original struct {
+	round       *record.Round // nil if there is none
+	offset, end int64
+	afterDamage bool // the search passed over more than zeros
+}
+
+const (
+	searchBlock  = 64 << 10
+	searchPrefix = spool.HeaderSize + 1 + 8 // a record's header, and its round's version and number
+)
+
+// nextOriginal searches byte by byte for the first sound copy of round n or a later one. A post may imitate
+// the start of a record. That costs a checksum of at most [record.MaxRound] bytes, but it cannot pass for a round.
+func (a *Archive) nextOriginal(rounds io.ReaderAt, n uint64, from int64) original {
+	block, afterDamage := make([]byte, searchBlock+searchPrefix-1), false
+	for ; ; from += searchBlock {
+		read, err := rounds.ReadAt(block, from)
+		for i := range read - searchPrefix + 1 {
+			prefix, offset := block[i:i+searchPrefix], from+int64(i)
+			length, number := binary.BigEndian.Uint32(prefix), binary.BigEndian.Uint64(prefix[spool.HeaderSize+1:])
+			if 0 < length && length <= record.MaxRound && number >= n && number < 1<<32 {
+				if r := a.cosigned(number, readRecord(rounds, number, offset)); r != nil {
+					return original{r, offset, offset + spool.HeaderSize + int64(length), afterDamage}
+				}
+			}
+			afterDamage = afterDamage || prefix[0] != 0
+		}
+		if err != nil {
+			return original{}
+		}
+	}
+}
+
+// readRecord returns the record of round n at an offset, or nil if it is not intact.
+func readRecord(rounds io.ReaderAt, n uint64, offset int64) (b []byte) {
+	if encoded, intact := spool.Salt(n).Section(rounds, offset); intact {
+		b, _ = io.ReadAll(encoded) // a part of a round does not parse
+	}
+	return b
 }
 
 // findOriginal returns round n's original copy and its place, if that comes next after from. Before it
@@ -57,9 +116,8 @@ func findOriginal(rounds io.ReaderAt, n uint64, from int64) (b []byte, offset, e
 	}
 	// A record begins with its length, of which up to three bytes are zero.
 	for offset := max(at-3, from); offset <= at; offset++ {
-		if encoded, intact := spool.Salt(n).Section(rounds, offset); intact {
-			b, _ = io.ReadAll(encoded) // a part of a round does not parse
-			return b, offset, offset + spool.HeaderSize + encoded.Size()
+		if b = readRecord(rounds, n, offset); b != nil {
+			return b, offset, offset + spool.HeaderSize + int64(len(b))
 		}
 	}
 	return nil, from, from

@@ -45,6 +45,70 @@ func TestALostIndexCostsNoText(t *testing.T) {
 	}
 }
 
+// Round 2 is damaged, and the index is lost. Round 1 has only an original, round 3 only a file apart.
+func TestReindexingGoesOnPastDamage(t *testing.T) {
+	for name, harm := range map[string]func(a *Archive, at int64){
+		"its length": func(a *Archive, at int64) { flipAt(filepath.Join(a.dir, "rounds"), at+2) },
+		"its text":   func(a *Archive, at int64) { flipAt(filepath.Join(a.dir, "rounds"), at+100) },
+		"its file apart": func(a *Archive, _ int64) {
+			check(t, a.Withhold(Withheld{{2, 1}: "why"}))
+			flipAt(separatePath(a.dir, 2), 100)
+		},
+		"a file apart, beside its original": func(a *Archive, _ int64) { check(t, a.writeSeparate(2, nil)); flipAt(separatePath(a.dir, 2), 1) },
+		"its original, beside a file apart": func(a *Archive, at int64) {
+			check(t, a.writeSeparate(2, must.Get(a.Bytes(2))))
+			flipAt(filepath.Join(a.dir, "rounds"), at+2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, log := t.TempDir(), postsLog(7)
+			a, third := open(t, dir), log.Without(log.Rounds[3], "", 1)
+			fill(t, a, log.Rounds[:3])
+			for _, r := range []*record.Round{third, log.Rounds[4], log.Rounds[5]} {
+				check(t, a.Append(r))
+			}
+			harm(a, must.Get(a.readIndex(2)).Offset)
+			check(t, os.Remove(filepath.Join(dir, "index")))
+
+			a = open(t, dir)
+			if _, err := a.Bytes(5); err != nil || !a.Reindexed() {
+				t.Fatalf("%d rounds are left of 6: %v", a.NextRound(), err)
+			}
+			wanted := slices.Contains(a.Wanted(), 2)
+			if _, err := a.Bytes(2); wanted != (err != nil) {
+				t.Errorf("it wants %v, and reading round 2 gives %v", a.Wanted(), err)
+			}
+			wantRound(t, a, third)
+			check(t, a.Withhold(Withheld{{2, 2}: "why"}))
+			fetchWanted(t, a, log)
+			check(t, a.Append(log.Rounds[6]))
+			a = open(t, dir)
+			for n, r := range log.Rounds {
+				if n == 2 {
+					r = log.Without(r, "why", 2)
+				}
+				wantRound(t, a, r)
+			}
+			if _, err := a.Leaves(0, 7); err != nil || onDisk(dir, "unlawful 2") {
+				t.Errorf("a withheld text is left, or the leaves give %v", err)
+			}
+		})
+	}
+}
+
+func TestTheSearchTakesOnlyALaterCosignedRound(t *testing.T) {
+	a, log := open(t, t.TempDir()), postsLog(4)
+	frame := func(n uint64, r *record.Round) []byte { return spool.Salt(n).Frame(nil, r.Bytes()) }
+	decoys := slices.Concat(frame(0, log.Rounds[0]), frame(1, log.Sign(log.Rounds[1].Record, 1, 2, 3, 4)),
+		frame(1, log.Rounds[2]), spool.Salt(1).Frame(nil, log.Rounds[1].Bytes()[:50]))
+	for before := searchBlock - searchPrefix - 1; before <= searchBlock; before++ {
+		file := slices.Concat(decoys, make([]byte, before-len(decoys)), frame(3, log.Rounds[3]))
+		if o := a.nextOriginal(bytes.NewReader(file), 1, 0); o.round == nil || o.round.Number != 3 || o.offset != int64(before) {
+			t.Errorf("it misses the round at %d", before)
+		}
+	}
+}
+
 func TestReindexingTakesOnlyTheArchivesOwnRounds(t *testing.T) {
 	log, fork := postsLog(3), logOf(3)
 	for name, r := range map[string]*record.Round{

@@ -6,9 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
@@ -128,13 +128,47 @@ func TestMendingErasesNoOriginalWithoutAWithheldPost(t *testing.T) {
 }
 
 func TestALostIndexAndOneDamagedRoundCostNoOtherRoundsText(t *testing.T) {
-	knownbug.Mark(t, "index-and-round")
 	dir, log := t.TempDir(), postsLog(3)
 	fill(t, open(t, dir), log.Rounds)
 	check(t, os.Remove(filepath.Join(dir, "index")))
 	flipAt(filepath.Join(dir, "rounds"), 20)
 	a := open(t, dir)
-	fill(t, a, log.Rounds[:2])
+	fetchWanted(t, a, log)
+	check(t, a.Append(log.Rounds[0]))
+	check(t, a.Append(log.Rounds[1]))
 	check(t, a.Append(log.Without(log.Rounds[2], "", 3)))
+	wantRound(t, a, log.Rounds[0])
+	wantRound(t, a, log.Rounds[1])
 	wantRound(t, a, log.Rounds[2])
+}
+
+// The file cannot be read at a start. A reader finds it sound before any peer has been asked.
+func TestAFileUnreadAtTheStartStillWantsItsTexts(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(2)
+	a := open(t, dir)
+	check(t, a.Append(log.Without(log.Rounds[0], "", 2)))
+	check(t, a.Append(log.Rounds[1]))
+	recover := failReads(t, separatePath(dir, 0))
+	a = open(t, dir)
+	recover()
+	a.Bytes(0)
+	check(t, a.Fill(log.Without(log.Rounds[0], "", 2)))
+	if _, total := a.Gaps(0); total != 1 || a.Damaged() || !slices.Equal(a.Wanted(), []uint64{0}) {
+		t.Errorf("it knows of %d gaps, and wants %v", total, a.Wanted())
+	}
+}
+
+func TestWithholdingAnUnreadableRoundEndsItsCopiesAndDownloads(t *testing.T) {
+	dir := t.TempDir()
+	fill(t, open(t, dir), postsLog(2).Rounds)
+	a := open(t, dir)
+	rounds, before := a.rounds.(*os.File), a.Revision()
+	a.rounds = unreadableFile{rounds}
+	check(t, a.Withhold(Withheld{{1, 2}: "why"}))
+	if a.rounds = rounds; a.Revision() == before {
+		t.Error("a copy in memory still counts as up to date")
+	}
+	if a.ReadAt(1, make([]byte, 1), 0) == nil {
+		t.Error("a download goes on")
+	}
 }

@@ -326,8 +326,12 @@ func (a *Archive) findGaps() error {
 		path := filepath.Join(a.dir, separateDir, file.Name())
 		if n, parseErr := strconv.ParseUint(file.Name(), 10, 64); parseErr != nil {
 			err = errors.Join(err, shred(path))
-		} else if r, readErr := a.readRound(n); readErr == nil && n < a.next { // otherwise it is wanted
+		} else if n >= a.next {
+			continue
+		} else if r, readErr := a.readRound(n); readErr == nil {
 			a.recordGaps(r)
+		} else { // its gaps are unknown until it has been written again
+			a.setOutdated(n)
 		}
 	}
 	return err

@@ -76,7 +76,8 @@ func (d *Dir) Path(name string) string { return filepath.Join(d.path, name) }
 
 // Unusable wraps an error that stops the server from starting with this folder.
 func (d *Dir) Unusable(err error) error {
-	return fmt.Errorf("cannot use %s (%w): move it aside, and the server will rebuild it from its peers", d.path, err)
+	return fmt.Errorf("cannot use %s (%w): mend the cause and start again; if you cannot, move it aside, "+
+		"and the server will rebuild it from its peers, without the texts that only it has", d.path, err)
 }
 
 // ownerLine matches a line of the owner file.
