@@ -108,9 +108,8 @@ func (a *Archive) load() error {
 	if err == nil {
 		err = a.recover(uint64(size / indexEntrySize))
 	}
-	if err == nil && a.unreadTo > 0 { // nothing is written over those rounds
-		size, err = a.rounds.Seek(0, io.SeekEnd)
-		a.roundsEnd = max(size, a.claimedEnd())
+	if err == nil && a.unreadTo > 0 {
+		err = a.passUnread()
 	} else if err == nil {
 		err = a.reindex()
 	}
@@ -119,6 +118,21 @@ func (a *Archive) load() error {
 	}
 	// What a killed process wrote may still be only in the page cache.
 	return errors.Join(a.findGaps(), a.rounds.Sync(), a.index.Sync(), durable.SyncDir(a.dir))
+}
+
+// passUnread puts the end of "rounds" after the rounds that could not be read, so that nothing is written
+// over them. It fails if rounds that the index has lost may follow them, since only reindex can keep those.
+func (a *Archive) passUnread() error {
+	size, err := a.rounds.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	rounds, from := &watchedReader{ReaderAt: io.NewSectionReader(a.rounds, 0, size)}, max(a.roundsEnd, a.claimedEnd())
+	if a.nextOriginal(rounds, a.unreadTo, from).round != nil || rounds.err != nil {
+		return fmt.Errorf("the disk cannot read round %d, and the index may have lost later ones", a.unreadTo-1)
+	}
+	a.roundsEnd = max(size, from)
+	return nil
 }
 
 // claimedEnd returns where the last forgotten round that has a sound index entry ends. That is beyond

@@ -101,6 +101,9 @@ func TestTheSearchTakesOnlyALaterCosignedRound(t *testing.T) {
 	frame := func(n uint64, r *record.Round) []byte { return spool.Salt(n).Frame(nil, r.Bytes()) }
 	decoys := slices.Concat(frame(0, log.Rounds[0]), frame(1, log.Sign(log.Rounds[1].Record, 1, 2, 3, 4)),
 		frame(1, log.Rounds[2]), spool.Salt(1).Frame(nil, log.Rounds[1].Bytes()[:50]))
+	if a.cosigned(0, log.Rounds[1].Bytes()) != nil {
+		t.Error("it takes one round for another")
+	}
 	for before := searchBlock - searchPrefix - 1; before <= searchBlock; before++ {
 		file := slices.Concat(decoys, make([]byte, before-len(decoys)), frame(3, log.Rounds[3]))
 		if o := a.nextOriginal(bytes.NewReader(file), 1, 0); o.round == nil || o.round.Number != 3 || o.offset != int64(before) {

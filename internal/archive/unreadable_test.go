@@ -94,6 +94,28 @@ func TestAReadErrorBeyondALostIndexCostsNoText(t *testing.T) {
 	}
 }
 
+// The index is cut short, and the last round that it still has is unreadable.
+func TestAReadErrorBeforeAShortIndexsEndCostsNoLaterText(t *testing.T) {
+	for _, name := range []string{"rounds", "that round", "index"} {
+		dir, log := t.TempDir(), postsLog(4)
+		a := open(t, dir)
+		fill(t, a, log.Rounds)
+		check(t, a.index.Truncate(2*indexEntrySize))
+		switch e := must.Get(a.readIndex(1)); name {
+		case "rounds":
+			a.rounds = unreadableFile{a.rounds.(*os.File)}
+		case "that round":
+			a.rounds = &badFile{a.rounds.(*os.File), e.Offset, e.end()}
+		case "index":
+			a.index = unreadableFile{a.index.(*os.File)}
+		}
+		if a.next, a.newest, a.roundsEnd = 0, nil, 0; a.load() == nil {
+			t.Errorf("without %s, it would give up its own copies of rounds 2 and 3", name)
+		}
+		fill(t, open(t, dir), log.Rounds)
+	}
+}
+
 // The disk has recovered by the time that the forgotten round is fetched.
 func TestAFetchedRoundDoesNotEraseAFullerOriginal(t *testing.T) {
 	dir, log := t.TempDir(), postsLog(1)
