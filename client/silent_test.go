@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 // The client's first choices are paused, so they say nothing. The period is too short for each to have the least turn.
@@ -69,6 +71,27 @@ func TestAClientAsksEveryServerOnceUntilItGetsIn(t *testing.T) {
 			if offers, _, _ := w.traffic(round); (len(offers) >= len(everyone)) != c.asksAll {
 				t.Errorf("round %d had offers %v", round, offers)
 			}
+		}
+	})
+}
+
+// All ports are silent for a round, which aborts. In the next round only the client's last choice answers.
+func TestOnePortThatAnswersIsEnoughAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	knownbug.Mark(t, "silence-after-outage")
+	order := firstInOrder(t, 1, len(everyone)-1)
+	factored.simulate(t, period, 1, func(w *testFederation) {
+		w.run()
+		w.abort(4, record.TooFew)
+		w.until(4, 0.05)
+		w.set(serverBehaviour{paused: true}, everyone...)
+		w.until(4, 1)
+		w.set(serverBehaviour{}, everyone...)
+		w.until(5, 0.15)
+		w.set(serverBehaviour{paused: true}, order...)
+		w.until(5, 1)
+		if offers, _, admitted := w.traffic(5); !admitted {
+			t.Errorf("missed the round, with offers %v", offers)
 		}
 	})
 }

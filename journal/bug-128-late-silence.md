@@ -30,6 +30,7 @@ A first version asked in every such round, and failed `TestOverloadedServersAreN
 
 - A client that reaches no honest server is left out. No server can tell it from one that has left.
 - The last offers need about four round trips and a block. On a long or thin line they can come too late.
+- A client that has just asked in vain does not ask again: see [bug 200](bug-200-silence-after-outage.md).
 - A port that goes silent just after *send* costs one of the three uploads. Two liars can take the other two.
 
 [The rule on fallen crowds](../docs/protocol.md#a-fallen-crowd) bounds these. Each needs three faulty servers, or the network.
