@@ -41,9 +41,3 @@ func overloads(w *workload.Workload, x *history.Index) (spans []history.FaultSpa
 	}
 	return spans
 }
-
-// clientsStarved reports whether clients were squeezed in a round's window, or in the period before,
-// when they learn its terms. They may then have failed to try.
-func (c *checker) clientsStarved(r history.Event) bool {
-	return len(c.ofKind(clientsSqueezed).Faulty(c.windowStart(r)-c.w.PeriodS, deadline(r))) > 0
-}

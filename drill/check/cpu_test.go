@@ -27,7 +27,7 @@ func TestOverloadExcusesAbortsForAWhileAndNoThinRound(t *testing.T) {
 		"an abort two rounds after new keys": {workload.CPU{Servers: 1.5}, true, 7, stall, false},
 		"new keys without a limit":           {workload.CPU{}, true, 5, stall, false},
 		"one left out at new keys":           {workload.CPU{Servers: 1.5}, true, 5, without(1), false},
-		"a starved client is left out":       {workload.CPU{Clients: 1}, false, 5, without(1), true},
+		"a starved client is left out":       {workload.CPU{Clients: 1}, false, 5, without(1), false},
 		"one is left out later":              {workload.CPU{Clients: 1}, false, 7, without(1), false},
 		"a third of them are left out":       {workload.CPU{Clients: 1}, false, 5, without(3), false},
 	} {

@@ -120,7 +120,7 @@ func (c *checker) noThinRound() {
 // nobodyShutOut: a published round has every client that kept trying, at any period. If no server
 // was faulty, each of them also has its receipt. A faulty one can admit a client and not say so.
 func (c *checker) nobodyShutOut() {
-	for _, r := range slices.DeleteFunc(c.wholeRounds(), c.clientsStarved) {
+	for _, r := range c.wholeRounds() {
 		uploads, _ := c.uploads(r.Round)
 		if n := c.expected(r) - r.Participants; n > 0 {
 			c.fail("round %d was published without %d clients that kept trying", r.Round, n)
