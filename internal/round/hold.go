@@ -172,9 +172,25 @@ func (r *Round) isFromAnotherCopy(h *Holding, key ed25519.PublicKey) bool {
 	before, after := heldIn(r.Number-1), heldIn(r.Number+1)
 	var last receipt.Admission
 	r.Log.View(func(l *ledger.Ledger) { last = l.LastAdmission(key) })
-	return last.Round == r.Number-1 && !h.Header.MayFollow(last.Header) ||
+	return !r.mayFollowAdmission(h, last) ||
 		before != nil && !h.Header.MayFollow(submission.NameOf(before.hash)) ||
 		after != nil && !after.Header.MayFollow(submission.NameOf(h.hash))
+}
+
+// mayFollowAdmission reports whether h may follow the client's admission to the round before, if there is one.
+// The ledger remembers only the last admission, and the round after may have admitted the client already.
+// A server that has then no memory of the round before cannot tell, and says no.
+func (r *Round) mayFollowAdmission(h *Holding, last receipt.Admission) bool {
+	if r.contradictsRoundBefore(h) || last.Round > r.Number && r.admittedBefore == nil {
+		return false
+	}
+	return last.Round != r.Number-1 || h.Header.MayFollow(last.Header)
+}
+
+// contradictsRoundBefore reports whether the server remembers an admission to the round before that h may not follow.
+func (r *Round) contradictsRoundBefore(h *Holding) bool {
+	p, admitted := r.admittedBefore[h.Header.Client]
+	return admitted && !h.Header.MayFollow(submission.NameOf(p.submissionID().Header))
 }
 
 // storeHolding stores a holding, in place of any other of the same client. Seeds that the server

@@ -77,3 +77,26 @@ func TestWhileNoRoundRunsAnyForwardCountsAsOne(t *testing.T) {
 		t.Errorf("it counts as %d", cost)
 	}
 }
+
+// The client's last admission is to the round after, so the ledger no longer tells of the round before.
+func TestTheRoundBeforeIsRememberedOnceTheLedgerHasMovedOn(t *testing.T) {
+	admitted := func(header byte) map[uint32]bucketPosition {
+		return map[uint32]bucketPosition{1: {bucket: &Bucket{Submissions: []receipt.SubmissionID{{Client: 1, Header: [32]byte{header}}}}}}
+	}
+	h := &Holding{Held: submission.Held{Header: &submission.Header{Client: 1}}}
+	h.Header.Salt[0] = 'a'
+	for name, test := range map[string]struct {
+		before map[uint32]bucketPosition
+		want   bool
+	}{
+		"its own was admitted":     {admitted('a'), true},
+		"none was":                 {map[uint32]bucketPosition{}, true},
+		"the other's was":          {admitted('b'), false},
+		"the server has restarted": {nil, false},
+	} {
+		r := &Round{Number: 5, admittedBefore: test.before}
+		if got := r.mayFollowAdmission(h, receipt.Admission{Round: 6}); got != test.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}

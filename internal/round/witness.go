@@ -63,8 +63,12 @@ const auditFile = "audit"
 // result and their seeds, any five honest servers must be able to open the tags, through any
 // restart. So the result is empty if they can work it out again from the seeds.
 func (r *Round) SubmitAudit(result []byte) (err error) {
-	// A submission that was admitted beside absent servers may be on fewer honest disks than that takes.
 	held, _ := r.Lookup(slices.Concat(r.Buckets...))
+	// Liars beside absent servers can get a header in that no honest holder has compared with the round
+	// before. It could repeat a post, so the round is left to be given up, unless five others audit it.
+	for slices.ContainsFunc(held, r.contradictsRoundBefore) && r.Sleep(r.Unaudited, r.Federation.Period) {
+	}
+	// A submission that was admitted beside absent servers may be on fewer honest disks than that takes.
 	if err = r.saveHeld(r.Alive, held); err != nil {
 		return err
 	}

@@ -1,0 +1,142 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// takeOver stops a client for good, so that a script can upload in its name.
+func (w *testCluster) takeOver(index int) *client {
+	member := w.clients[index]
+	member.restart(100 * period)
+	return member
+}
+
+// forgeSound completes u as a submission that passes the audit.
+func (w *testCluster) forgeSound(u *upload, round uint64) *upload {
+	terms := w.rounds[round].Terms
+	draft := w.kind.forge(u, round, terms, false)
+	u.Submission, u.roots, u.seeds = draft.Seal(terms.SealingKeys), draft.Roots, draft.Seeds
+	w.recordUpload(u)
+	return u
+}
+
+// forwardOnlyTo has server 7, as a lying entry, pass an upload on to some servers.
+func (w *testCluster) forwardOnlyTo(u *upload, servers ...int) {
+	for _, n := range servers {
+		if run := w.servers[n-1].run; !run.dead {
+			run.spawn(func() { run.manager.HandleForward(7, &wire.Forward{Header: u.Header.Bytes(), Packet: u.Packets[n-1]}) })
+		}
+	}
+}
+
+// Two copies of a folder have the same post waiting. One sends it in round 4, and the other in round 5.
+// Both upload at a liar, before round 4 has closed. The liars give each header to two honest servers, and to server 5.
+func playTwoCopiesBesideLiars(t *testing.T, thirdIsDown bool) {
+	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+		if thirdIsDown {
+			w.servers[4].gone = true
+			w.servers[4].crash(0)
+		}
+		member, post := w.takeOver(0), record.Post{Text: "sent by both copies"}
+		common := submission.NameOf(w.sent(member, 3).member.Header)
+		first := w.forgeSound(&upload{client: member, post: post, counts: true, previous: common}, 4)
+		second := w.forgeSound(&upload{client: member, post: post, counts: true, previous: common}, 5)
+		w.runUntil(w.rounds[4].Terms.Deadline.Add(-period / 2))
+		w.forwardOnlyTo(first, 1, 2, 5, 6, 7)
+		w.runUntil(w.now.Add(period / 4))
+		w.forwardOnlyTo(second, 3, 4, 5)
+		for _, liar := range w.servers[5:] {
+			liar.excused = w.now.Add(10 * period) // it claims what it does not hold
+			liar.run.submitUnchecked(ledger.Holdings{Round: 5, Submissions: []receipt.SubmissionID{second.member}})
+			liar.run.submitUnchecked(ledger.Absent{Round: 5, Servers: 1 << 4})
+		}
+		w.await("round 5 has closed", func() bool { return !w.rounds[5].Closed.IsZero() })
+		w.runUntil(w.now.Add(period / 10))
+		w.forwardOnlyTo(second, 6, 7) // the simulation's liars hold it only once it is admitted
+		v := w.awaitRound(5)
+		w.require(thirdIsDown || v.Outcome == record.Published, "progress: round 5 is %v", v.Outcome)
+		isPost := func(p record.Post) bool { return p.Text == post.Text }
+		w.require(slices.ContainsFunc(w.bulletin[4].Posts, isPost), "the script has not got the post into round 4")
+		w.require(!slices.ContainsFunc(w.bulletin[5].Posts, isPost), "the post is in rounds 4 and 5")
+	})
+}
+
+func TestTwoLiarsCannotRepeatACopysPost(t *testing.T) {
+	slowtest.Mark(t)
+	playTwoCopiesBesideLiars(t, false)
+}
+
+func TestTwoLiarsBesideAServerThatIsDownCannotRepeatACopysPost(t *testing.T) {
+	slowtest.Mark(t)
+	playTwoCopiesBesideLiars(t, true)
+}
+
+// All seven servers are up, and vouch. One push from server 1 to server 5 has gone unacknowledged.
+// A member deals good packets to two honest servers. The liars hold it, serve no seed, and name every honest server.
+func TestOneLostPushDoesNotLetLiarsAbortARound(t *testing.T) {
+	slowtest.Mark(t)
+	knownbug.Mark(t, "one-lost-push")
+	playQuiet(t, "", federation.Factored, 10, 2, func(w *testCluster) {
+		w.lostTo = map[int][]int{1: {5}}
+		w.drops = func(from, _ int, m wire.Message) bool { _, isSeeds := m.(*wire.Held); return isSeeds && from >= 6 }
+		for _, liar := range w.servers[5:] {
+			liar.run.submitUnchecked(ledger.Absent{Round: 4, Servers: 0b11111})
+		}
+		u := w.forgeSound(&upload{client: w.takeOver(0)}, 4)
+		w.runUntil(w.rounds[4].Terms.Deadline.Add(-period / 2))
+		w.forwardOnlyTo(u, 1, 2, 6, 7)
+		w.wantEveryone(9)
+	})
+}
+
+// One copy of a folder sends a post in round 4. Another sends it in round 5, where honest servers refuse it.
+// That copy goes on, and takes part in round 6. Server 7 alone lies. With a member it puts off
+// round 5's close, and then forwards the refused upload again.
+func TestAnAdmissionToTheNextRoundDoesNotLetACopyRepeatAPost(t *testing.T) {
+	slowtest.Mark(t)
+	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+		all := []int{1, 2, 3, 4, 5, 6, 7}
+		source, member, post := w.takeOver(0), w.takeOver(1), record.Post{Text: "sent by both copies"}
+		common := submission.NameOf(w.sent(source, 3).member.Header)
+		w.forwardOnlyTo(w.forgeSound(&upload{client: source, post: post, counts: true, previous: common}, 4), all...)
+		w.require(w.awaitRound(4).Count == 1, "the script has not got the post into round 4")
+
+		refused := w.forgeSound(&upload{client: source, post: post, counts: true, previous: common}, 5)
+		w.forwardOnlyTo(refused, all...)
+		w.forwardOnlyTo(w.forgeSound(&upload{client: member}, 5), 1, 2, 3, 4)
+		w.drops = func(from, _ int, m wire.Message) bool { v, is := m.(*wire.Vouch); return is && v.ToTheEnd && from == 7 }
+		w.runUntil(w.rounds[5].Terms.Deadline.Add(period * 3 / 10))
+
+		next := w.forgeSound(&upload{client: source, previous: submission.NameOf(refused.member.Header)}, 6)
+		w.forwardOnlyTo(next, all...)
+		w.await("the copy is in round 6", func() bool { return admits(w.rounds[6], next.member) })
+		w.require(w.rounds[5].Closed.IsZero(), "the script has not kept round 5 open")
+		w.forwardOnlyTo(refused, all...)
+		v := w.awaitRound(5)
+		w.require(v.Outcome == record.Published && v.Count == 0, "round 5 is %v, with %d posts", v.Outcome, v.Count)
+	})
+}
+
+// A single folder's upload is held up until the round after has admitted its next one.
+func TestAFolderIsAdmittedToTwoRoundsInEitherOrder(t *testing.T) {
+	slowtest.Mark(t)
+	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+		source := w.takeOver(0)
+		first := w.forgeSound(&upload{client: source, previous: submission.NameOf(w.sent(source, 3).member.Header)}, 4)
+		second := w.forgeSound(&upload{client: source, previous: submission.NameOf(first.member.Header)}, 5)
+		w.forwardOnlyTo(second, 1, 2, 3, 4, 5, 6, 7)
+		w.await("the folder is in round 5", func() bool { return admits(w.rounds[5], second.member) })
+		w.forwardOnlyTo(first, 1, 2, 3, 4, 5, 6, 7)
+		w.wantEveryone(8)
+	})
+}
