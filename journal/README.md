@@ -84,7 +84,7 @@ Four files are not decisions, and nor are [the bugs](#the-bugs):
 ## The bugs
 
 A review of commit b1f8cdc found 48 bugs, and numbered them. Higher numbers were found while those were mended.
-Each file says how the bug showed, its cause, the fix, its cost and its test. A number without a file has not been worked on yet. [The README](../README.md#known-issues) lists what is open.
+Each file says how the bug showed, its cause, the fix, its cost and its test. A number without a file is unused. [The README](../README.md#known-issues) lists what is open.
 
 | bug | what happened |
 | --- | --- |
@@ -113,6 +113,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [23](bug-23-retired-keys.md) | A retired server kept its keys, and said that it had overwritten them |
 | [24](bug-24-source-traces.md) | A source left four kinds of trace |
 | [25](bug-25-checker-allowances.md) | The drill's checker passed histories that break a promise |
+| [26](bug-26-collapse.md) | Servers that were short of CPU collapsed |
 | [27](bug-27-thin-round.md) | A round was published with a fraction of its crowd |
 | [28](bug-28-keyless-serving.md) | A rebuilt server said `serving` while it could open no submission |
 | [29](bug-29-own-offers.md) | A client on a slow line was kept out of every round by its own offers |
@@ -120,6 +121,8 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [31](bug-31-clock-jump.md) | Clocks that were ahead for seconds stopped the bulletin until that time came |
 | [32](bug-32-withheld-halt.md) | Withholding a post of the newest round could halt the bulletin |
 | [33](bug-33-two-disks.md) | With two sound disks left, the log never came back |
+| [34](bug-34-overfill.md) | Members could overfill a factored table, and narrow down a sender |
+| [35](bug-35-whole-jam.md) | With whole tables, 861 members stop every post for good |
 | [36](bug-36-paused-clock.md) | After its machine was paused, a client said "Connected" and never took part again |
 | [37](bug-37-page-after-sleep.md) | After sleep, the page said that Lanternwall had stopped |
 | [38](bug-38-sent-shown-waiting.md) | After a restart, a post that had left was shown as waiting |
@@ -169,7 +172,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [99](bug-99-id-on-the-page.md) | The page keeps nothing that shows which post was its owner's |
 | [100](bug-100-browser-uploads.md) | A flood of requests from a browser's address kept it out of rounds |
 | [102](bug-102-lost-forwards.md) | Lost forwards thinned a round for which all seven vouched |
-| [103](bug-103-thin-by-steps.md) | One thin round in five keeps the rule on fallen crowds from applying |
+| [103](bug-103-thin-by-steps.md) | One thin round in five kept the rule on fallen crowds from applying |
 | [105](bug-105-short-silence.md) | Two obstructing servers aborted a round that had everyone |
 | [106](bug-106-short-period.md) | At a period of 5 s, two liars abort rounds |
 | [108](bug-108-busy-source.md) | A follower of named sources took a notice while another source was busy |
@@ -184,5 +187,50 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [120](bug-120-early-copy.md) | An early copy of a new outbox published its post twice |
 | [121](bug-121-before-first-audit.md) | A folder restored before the first audit published its post twice |
 | [127](bug-127-lone-member.md) | Two liars and one member could abort every second round |
-| [128](bug-128-late-silence.md) | Client ports that go silent within a round thin it |
-| [129](bug-129-censored-crowd.md) | Three faulty servers can still thin a round, or have the crowd blamed |
+| [128](bug-128-late-silence.md) | Client ports that go silent within a round thinned it |
+| [129](bug-129-censored-crowd.md) | Two censors beside a server that was down could thin a round |
+| [135](bug-135-early-close.md) | Two hostile proposers could move the deadline 4 s earlier |
+| [140](bug-140-memory.md) | A server outgrew the 8 GB that the guide asks for |
+| [141](bug-141-two-headers.md) | A restart could lose the seeds of a client that sent two headers |
+| [142](bug-142-lapsed-budget.md) | Excluded members could get a reader disconnected |
+| [143](bug-143-entry-burst.md) | A burst of members at one entry can abort a round |
+| [145](bug-145-unaware-server.md) | Two censors can thin a round beside a server that does not know that it misses uploads |
+| [150](bug-150-copies-in-turn.md) | Two copies of a folder published a post in two rounds in a row |
+| [151](bug-151-dead-feed.md) | A round waited for a dead connection behind a proxy |
+| [152](bug-152-lapsed-votes.md) | Votes that had lapsed counted again when the time was set back |
+| [153](bug-153-founding-race.md) | A founding could leave two honest servers out of its first rounds |
+| [155](bug-155-forgotten-rounds.md) | A start overwrote sound rounds that it could not find or read |
+| [156](bug-156-cancel-offline.md) | A post that was cancelled without a line was published |
+| [157](bug-157-unwritten-rounds.md) | A reader's page lacked rounds that were never written, and named no gap |
+| [158](bug-158-foreign-404.md) | A proxy's own 404 passed for an empty bulletin |
+| [159](bug-159-silent-front-page.md) | An open front page called old rounds the newest while its server was silent |
+| [160](bug-160-erased-neighbours.md) | Erasing one round during read errors erased the rest of the archive |
+| [161](bug-161-deaf-server.md) | All seven said "All is well" while nobody could connect to server 1 |
+| [162](bug-162-list-between-eras.md) | A damaged list of withheld posts went unreported, and stopped the server at a change of era |
+| [163](bug-163-rival-motions.md) | `vote` promised a week to votes that another motion can end |
+| [164](bug-164-dropped-searches.md) | One server could hide posts from a reader who came back |
+| [165](bug-165-stale-notice.md) | An open page kept a notice after its client had the text |
+| [166](bug-166-damaged-leaf.md) | One flipped bit made an honest server vote a false verdict |
+| [170](bug-170-moved-past-each-other.md) | A server that moved from an old backup never came back |
+| [171](bug-171-move-drops-archive.md) | Moving by the guide destroyed the last copy of a text |
+| [172](bug-172-waiting-for-full-disk.md) | A rebuilt server waited eight periods for a peer with a full disk |
+| [175](bug-175-erased-unread.md) | Withholding one post during read errors erased the other texts of its round |
+| [176](bug-176-cancelled-copy.md) | A restored folder said that a published post would never be published |
+| [177](bug-177-lost-page.md) | A damaged file of a reader's posts left a hole that the page did not name |
+| [178](bug-178-broken-character.md) | `verify` accepted a round whose text had been altered to a broken character |
+| [179](bug-179-older-identity.md) | Putting back an older `identity` file forgot the proxy |
+| [180](bug-180-copies-beside-absent.md) | Two liars beside an absent server could publish a copied folder's post twice |
+| [181](bug-181-one-lost-push.md) | One lost forward lets two liars and a member have a round given up |
+| [182](bug-182-admitted-ahead.md) | One liar could publish a copied folder's post twice |
+| [185](bug-185-no-files-between-eras.md) | A server that ran out of open files during a change of era exited |
+| [186](bug-186-opener-chose-short-period.md) | A dishonest opener could found a federation with too short a period |
+| [190](bug-190-trail-of-another-era.md) | An earlier era's trail stopped an honest server as forked |
+| [195](bug-195-unnamed-header.md) | A copy that did not know its last header published a post twice |
+| [196](bug-196-erased-aside.md) | A change of era erased a ledger that was set aside |
+| [197](bug-197-copies-beside-absent.md) | Two liars beside an absent server can get two copies admitted in turn |
+| [200](bug-200-silence-after-outage.md) | Silent client ports thin the round after an outage |
+| [205](bug-205-index-and-round.md) | A lost index and one damaged round cost the texts of all later rounds |
+| [206](bug-206-unknown-gaps.md) | A round that was unreadable at a start never asked for its missing texts |
+| [207](bug-207-withheld-from-memory.md) | A post that was withheld during read errors could still be sent from memory |
+| [208](bug-208-advice-to-give-up.md) | A server that could not read its archive advised giving it up |
+| [209](bug-209-short-index-unread.md) | A read error at a start gave up the rounds beyond a short index |
