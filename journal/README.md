@@ -211,6 +211,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [164](bug-164-dropped-searches.md) | One server could hide posts from a reader who came back |
 | [165](bug-165-stale-notice.md) | An open page kept a notice after its client had the text |
 | [166](bug-166-damaged-leaf.md) | One flipped bit made an honest server vote a false verdict |
+| [167](bug-167-unopened-mark.md) | A mark that could not be opened was taken for damaged |
 | [170](bug-170-moved-past-each-other.md) | A server that moved from an old backup never came back |
 | [171](bug-171-move-drops-archive.md) | Moving by the guide destroyed the last copy of a text |
 | [172](bug-172-waiting-for-full-disk.md) | A rebuilt server waited eight periods for a peer with a full disk |

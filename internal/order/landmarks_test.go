@@ -225,3 +225,13 @@ func TestLandmarksThatCannotBeOpenedAreNotTakenForDamaged(t *testing.T) {
 		t.Errorf("the log went on without its landmarks: %v", err)
 	}
 }
+
+func TestAMarkThatCannotBeOpenedIsNotTakenForDamaged(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	p := &progress{cfg: &Config{Dir: dir, Mark: filepath.Join(dir, "mark"), Logger: slog.New(slog.DiscardHandler)}}
+	must.Get(0, os.Symlink(p.cfg.Mark, p.cfg.Mark))
+	if err := p.load(22, false); !errors.Is(err, syscall.ELOOP) || p.lost.Load() {
+		t.Errorf("the log went on without its mark: %v", err)
+	}
+}

@@ -76,23 +76,28 @@ func (p *progress) newest() mark { return p.marked[0].merge(p.marked[1]) }
 func (p *progress) reached() int64 { return p.newest().height }
 
 // load works out whether votes are lost. The folder reaches the given height.
-func (p *progress) load(height int64, empty bool) {
-	markDamaged := !p.readMark()
+func (p *progress) load(height int64, empty bool) error {
+	b, err := os.ReadFile(p.cfg.Mark)
+	absent := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !absent && !durable.Lost(err) { // writing it again would forget how far the server has got
+		return err
+	}
+	markDamaged := !p.parseMark(b) && !absent
 	if markDamaged {
 		p.cfg.Logger.Warn("the mark of this server's progress is damaged, and will be written again: check the disk",
 			"where", p.cfg.Mark)
 	}
-	_, err := os.Stat(p.cfg.Permit)
+	_, err = os.Stat(p.cfg.Permit)
 	permitted := err == nil && height == 0
 	p.forgotten = math.MaxInt64
 	if !permitted && (empty || HasLostVotes(p.cfg.Dir)) || markDamaged || p.reached() > height {
 		p.lost.Store(true)
 	}
+	return nil
 }
 
-// readMark reports whether the mark is intact, or absent. The mark of another log counts as absent.
-func (p *progress) readMark() (intact bool) {
-	b, err := os.ReadFile(p.cfg.Mark)
+// parseMark reports whether the mark is intact. The mark of another log counts as absent.
+func (p *progress) parseMark(b []byte) (intact bool) {
 	size := len(b) - slotSpacing
 	if p.currentForm = size == slotSize; p.currentForm || size == earlierSlotSize {
 		for i := range p.marked {
@@ -102,7 +107,7 @@ func (p *progress) readMark() (intact bool) {
 			}
 		}
 	}
-	return intact || errors.Is(err, fs.ErrNotExist)
+	return intact
 }
 
 // saveLoss must succeed before anything else is written to a folder that has lost votes.

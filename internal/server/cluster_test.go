@@ -65,7 +65,8 @@ type testCluster struct {
 	subscriptions map[subscription]wire.Conn
 
 	// allowStalls lets servers say that they were stalled. Otherwise the cluster takes that for a
-	// vote to close, since it holds rounds up far beyond their deadlines itself.
+	// vote to close, since it holds rounds up far beyond their deadlines itself. For the same reason
+	// it lets no server be named absent.
 	allowStalls atomic.Bool
 
 	lostTime atomic.Int64 // the time for which this process was kept waiting
@@ -187,6 +188,9 @@ func (g *testCluster) start(servers ...int) {
 				statement := must.Get(ledger.Parse(g.fed, raw))
 				if stall, ok := statement.Statement.(ledger.Stall); ok && !g.allowStalls.Load() {
 					statement.Statement = ledger.Close(stall)
+					raw = ledger.Sign(g.fed, config.Key, statement.Statement)
+				} else if absent, ok := statement.Statement.(ledger.Absent); ok && !g.allowStalls.Load() {
+					statement.Statement = ledger.Absent{Round: absent.Round, Servers: 1 << (n - 1)} // one name counts for nothing
 					raw = ledger.Sign(g.fed, config.Key, statement.Statement)
 				}
 				g.update(func() {
