@@ -14,9 +14,10 @@ Those who ran it wrote none of the fixes. The machine had other work, with a loa
 | d78fcd0, with most of the reviews' fixes, and new seeds | 9 | a lost vote that was needed (4), the late start (2), 27, 28 and 41. The runs that show 30 and 35 were not played |
 | 88cf2c3, with a new seed | 12, and 12 with new kinds of fault | 4, 27, 28, 30, 35, 41, the late start (55), and receipts from a failing disk (58). One long stall was probably the check's own doing: the machine had no free port |
 | 39fd6f0, with the fixes of thin rounds, and the same seed | 12, and 5 with new kinds of fault | 4, 30, 35, 55, part of 58, aborts at a period of 5 s (106), and what is left of thin rounds (129). Bug 41 and the aborts with no client (28) were gone |
+| 8be2210, with a new seed | 16 | 4, 30, 34, 35, 55, 106 and 129 |
+| fc2206b and 9aeaacd, with the fixes of overload and of censors, and the same seed | 7 | the late start (55). Bugs 30, 106 and 129 did not show. The runs that show 4, 34 and 35 were not played |
 
 At 39fd6f0 the check also saw an extra file in one client's folder, which by reading was a write in progress. One more run was cut off before it had collected its results.
-The fixes after 39fd6f0 have not been through the whole check. They include bugs 81 to 89, 100, 102, 105, 119 to 121 and 127, and the second part of 58, whose own case passed.
 
 ## What was changed in the check
 
@@ -32,7 +33,7 @@ Five rules were added or tightened, and none was loosened:
 - A server that says `serving` must name the newest round.
 
 The last rule failed. A server that had just been cut off said `serving` for up to 5 s while it answered 503. That was mended with [bug 28](bug-28-keyless-serving.md), and has a test.
-The checks at 88cf2c3 and 39fd6f0 had only the first four of these rules.
+The later checks had only the first four of these rules, and applied them to some runs only.
 
 ## Explained later
 
@@ -47,3 +48,12 @@ The checks at 88cf2c3 and 39fd6f0 had only the first four of these rules.
 - A fallen crowd halved a factored table, so an overfull round could follow. That was mended with [bug 34](bug-34-overfill.md).
 - A post's ID has 64 bits. Someone with a seized key, who has seen one text in a voided round and again in the bulletin, could prove authorship in about 2⁶⁴ hashes.
 - Excluded members could get honest readers disconnected. That was [bug 142](bug-142-lapsed-budget.md).
+
+These came from reading the later fixes, and were not tried:
+
+- An upgrade between a thin round's Audited and its verdict could make servers apply different rules on its crowd.
+- At a period of 20 s, a pause of the log of 4 s and a clock that is 1 s wrong might get an honest server named absent.
+- The wait of [bug 135](bug-135-early-close.md) counts only Holdings that were sent before the deadline.
+- With a lost index and a `federation.toml` from an earlier era, a start would overwrite the archive's later rounds.
+- At a change of era, `join` and `newsroom cancel` can fail with "too few servers", and must be run again.
+- A client whose folder was restored says that a cancelled post will never be published, until it has reached the servers.
