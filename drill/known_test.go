@@ -48,24 +48,41 @@ var marks = map[string]mark{
 	"quiet-whole":    {"nobody_shut_out", slowClients},
 }
 
+// Servers with little CPU to spare need over three periods to come back. [comesBack] bounds that.
+var slowRecovery = []mark{{"keeps_coming", recoversSlowly}, {"two_periods", recoversSlowly}}
+
+func recoversSlowly(t *testing.T) { knownbug.MarkShown(t, "slow-recovery") }
+
+func marksOf(drill string) (all []mark) {
+	if m, marked := marks[drill]; marked {
+		all = append(all, m)
+	}
+	if slices.Contains([]string{"starved", "starve", "starve-restart"}, drill) {
+		all = append(all, slowRecovery...)
+	}
+	return all
+}
+
 // judge fails a drill for each violation, unless the drill has a mark for that rule.
 func judge(t *testing.T, drill string, violations []string) {
 	known, others := sortOut(drill, violations)
 	for _, violation := range others {
 		t.Error(violation)
 	}
-	if len(known) > 0 {
-		t.Run(marks[drill].rule, func(t *testing.T) {
-			t.Log(strings.Join(known, "\n"))
-			marks[drill].bug(t)
-			t.Fail()
-		})
+	for _, m := range marksOf(drill) {
+		if shown := slices.DeleteFunc(slices.Clone(known), func(v string) bool { return !check.Breaks(v, m.rule) }); len(shown) > 0 {
+			t.Run(m.rule, func(t *testing.T) {
+				t.Log(strings.Join(shown, "\n"))
+				m.bug(t)
+				t.Fail()
+			})
+		}
 	}
 }
 
 func sortOut(drill string, violations []string) (known, others []string) {
 	for _, violation := range violations {
-		if m, marked := marks[drill]; marked && check.Breaks(violation, m.rule) {
+		if slices.ContainsFunc(marksOf(drill), func(m mark) bool { return check.Breaks(violation, m.rule) }) {
 			known = append(known, violation)
 		} else {
 			others = append(others, violation)

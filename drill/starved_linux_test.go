@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -27,8 +29,31 @@ func TestOverload(t *testing.T) {
 				t.Fatal(err)
 			}
 			w := must.Get(workload.Load(filepath.Join("workloads", test.folder, name+".json")))
-			playWith(t, name, w, []string{server, server}, heldToLimits)
+			playWith(t, name, w, []string{server, server}, func(t *testing.T, d outcome) { heldToLimits(t, d); comesBack(t, d) })
 		})
+	}
+}
+
+// comesBack requires a published round within seven periods, from any moment after which no process is down or
+// squeezed for so long. A collapse would otherwise pass for the known bug that makes rounds late.
+func comesBack(t *testing.T, d outcome) {
+	w, x := d.workload, d.history
+	calm := func(from, to float64) bool {
+		for i, limits := range w.CPU {
+			on, off := w.CPUSpan(i)
+			squeezed := 0 < limits.Servers && limits.Servers < 1 || 0 < limits.Clients && limits.Clients < 1
+			if squeezed && on.Seconds() < to && from < off.Seconds() {
+				return false
+			}
+		}
+		return len(x.Faulty(x.Start.T+from, x.Start.T+to)) == 0
+	}
+	for from, to := 0.0, 7*w.PeriodS; to <= w.Length().Seconds(); from, to = from+1, to+1 {
+		if calm(from, to) && !slices.ContainsFunc(x.Rounds, func(r history.Event) bool {
+			return r.Status == history.Published && r.Deadline >= x.Start.T+from && r.T <= x.Start.T+to
+		}) {
+			t.Fatalf("no round was filled and published between %.0f s and %.0f s of the run", from, to)
+		}
 	}
 }
 

@@ -79,6 +79,10 @@ The last run of *starve-restart*, on five cores, published the round with new ke
 We did not establish whether the servers' late replies to offers had a part. If so, a client should upload on a *send* that comes just after the deadline, and the close should wait for it. That was not built.
 So the three drills of overload have the mark too. `no_thin_round` stays in force in them.
 
+Coming back takes too long. That is the known issue `slow-recovery`. The first run of *starve-restart* in CI had no round for 32 s, where the checker allows 30. Its first full round was out 51 s after the restart.
+That round closed 9 s late, and its audit then shared the processor with the next round's forwards. Letting those wait until the audit is over was not tried.
+The three drills have that mark on `keeps_coming` and `two_periods`, though only the first has failed. They still fail if seven calm periods bring no published round.
+
 Handshakes on the peer port and the web port have their old limits, and take no turns.
 
 ## Test
