@@ -54,7 +54,7 @@ var defences = []defence{
 		{"internal/round/vote.go", "r.healthyUntil.Sub(since) >= period && ", "r.healthyUntil.After(since) && "},
 	}, schedules, "voting: .* within a period"},
 	{"simulation/stall", []edit{
-		{"internal/round/vote.go", "if r.everyoneGotIn() && drained() {", "if true {"},
+		{"internal/round/vote.go", "if r.everyoneGotIn() && drained() {", "if true || drained() {"},
 	}, schedules, "stall: "},
 	{"simulation/absent", []edit{
 		{"internal/ledger/absent.go", "if namers > federation.Faulty {", "if namers > 0 {"},

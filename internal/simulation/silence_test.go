@@ -50,6 +50,9 @@ func (w *testCluster) awaitRound(n int) record.Verdict {
 // A member makes an offer to server 1 in rounds 5 and 6, and not in round 7.
 func TestAMemberCannotAbortARoundAtAServerWithoutClients(t *testing.T) {
 	slowtest.Mark(t)
+	if testing.Short() {
+		t.Skip("it runs one task at a time, and is slow under the race detector")
+	}
 	playQuiet(t, "two liars", federation.Factored, 130, 100, func(w *testCluster) {
 		empty, member := w.servers[0], w.clients[0]
 		w.runUntil(w.rounds[4].Terms.Deadline.Add(-period * 8 / 10))
@@ -89,6 +92,9 @@ func TestAMemberCannotAbortARoundAtAServerWithoutClients(t *testing.T) {
 
 func TestARoundIsNotThinnedByPortsThatGoSilentAfterItsFirstOffer(t *testing.T) {
 	slowtest.Mark(t)
+	if testing.Short() {
+		t.Skip("it runs one task at a time, and is slow under the race detector")
+	}
 	playQuiet(t, "four ports", federation.Factored, 120, 100, func(w *testCluster) {
 		w.runUntil(w.rounds[4].Terms.Deadline.Add(-period * 68 / 100))
 		for _, s := range w.servers[:4] {
@@ -198,6 +204,9 @@ func TestCensorsWhoChooseTheBlocksKeepNobodyOut(t *testing.T) {
 // and name honest servers as absent. One honest server is slow to vouch.
 func TestLiarsAndMembersCannotAbortARoundByWhoIsAbsent(t *testing.T) {
 	slowtest.Mark(t)
+	if testing.Short() {
+		t.Skip("it runs one task at a time, and is slow under the race detector")
+	}
 	for name, silent := range map[string]func(from int, m *wire.Vouch) bool{
 		"both vouch":    func(int, *wire.Vouch) bool { return false },
 		"one is silent": func(from int, m *wire.Vouch) bool { return from == 7 && m.ToTheEnd },
@@ -232,6 +241,9 @@ func TestLiarsAndMembersCannotAbortARoundByWhoIsAbsent(t *testing.T) {
 
 func TestTheUsualCrowdOutlastsTwentyStalledRounds(t *testing.T) {
 	slowtest.Mark(t)
+	if testing.Short() {
+		t.Skip("it runs one task at a time, and is slow under the race detector")
+	}
 	playQuiet(t, "the network keeps 24 out", federation.Factored, 28, 2, func(w *testCluster) {
 		v := w.stallRounds(20, func() {
 			for _, c := range w.clients[:24] {

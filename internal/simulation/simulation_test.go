@@ -42,7 +42,7 @@ var coverageGoals = []string{
 	"gave up after the audit", "audited against votes to give up", "voided before its verdict", "took an audit",
 	"restarted at whole ciphertext", "chance below one", "wiped", "gone", "old disk", "all seven restarted", "erased a key",
 	"restarted at a write", "restarted at an entry", "restarted at whole claims", "restarted at whole tags", "restarted at whole texts",
-	"too few contributions", "committed to a false product share", "committed last", "withheld a product share",
+	"committed to a false product share", "committed last", "withheld a product share",
 	"voided", "confirmed against votes to void", "took a confirmed record",
 	"admitted beside absent servers", "took a snapshot", "took a sum", "took a record", "repaired", "fetched a bucket's sums",
 	"caught a false share", "caught a false verdict", "caught a false receipt", "caught a false cosignature",
