@@ -67,6 +67,8 @@ We tried aborting those rounds one block sooner. One run of three then took 2.4 
 - Members who could keep every server a whole period behind would abort the round. Before, they would have thinned it.
 - A client whose first three choices have all just gone silent reaches the fourth after four long timeouts, not three short ones.
 
+On an idle machine, three runs of *smoke* at 8be2210 and three at 1afa0d4 took 0.28 s from close to cosignature. The later ones used 3% more CPU in all. They have other fixes too.
+
 ## What is left
 
 A client that is short of CPU itself looks absent. That is the known issue `slow-clients`. With half of their CPU the drill's clients made three or four rounds abort as too few, and the next was full.

@@ -55,10 +55,10 @@ func TestAnUpgradeBeforeTheOpeningCoversTheFirstRound(t *testing.T) {
 }
 
 func TestASnapshotsUpgradeNamesARound(t *testing.T) {
-	w := upgradedLedger(t, factored, 0)
-	snapshot := w.Snapshot()
+	w := openedLedger(t, factored, 0)
 	const at = 1 + 32 + 8 // the version, the ID and the time
-	clear(snapshot[at : at+8])
+	snapshot := slices.Insert(w.Snapshot(), at, make([]byte, 8)...)
+	snapshot[0] |= hasUpgrade
 	if _, err := Restore(w.fed.Federation, snapshot); err == nil {
 		t.Error("a second encoding of a ledger without the upgrade was accepted")
 	}
