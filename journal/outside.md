@@ -206,7 +206,7 @@ But only there did server 4 fall behind. At 31 the workload tests a full link an
 ### What the tests miss
 
 c4bfe2e changed `TestForwardsWaitForASilentLog` along with its rule. It is as strict: with the wait taken out, it fails. But nothing holds the rule's other side. With that
-commit's two figures put back, and two more rules for overload taken out, all the tests of `internal/server` passed. [The list](../docs/promises.md#no-test-at-all) names the four.
+commit's two figures put back, and two more rules for overload taken out, all the tests of `internal/server` passed. The list of promises named the four at that time.
 
 ## A fourth time, with real links and real cuts
 

@@ -5,7 +5,7 @@ Each promise that still broke is among [the known issues](../README.md#known-iss
 
 The check was written for the review of commit b1f8cdc, and is not in this repository. It runs seven server processes behind proxies, with real clients and readers.
 It kills, pauses, cuts off, wipes and rolls back servers, and judges the record against a list of 70 promises. It shares no code with the drill's checker.
-Those who ran it wrote none of the fixes. The machine had other work, with a load of up to 275 on 32 cores.
+Its author wrote none of the fixes. Nor did those who ran it, up to 8be2210. The tester of 9aeaacd also wrote the fixes of bugs 185 and 186. The machine had other work, with a load of up to 275 on 32 cores.
 
 | commit | runs | what broke |
 | --- | --- | --- |
@@ -16,6 +16,7 @@ Those who ran it wrote none of the fixes. The machine had other work, with a loa
 | 39fd6f0, with the fixes of thin rounds, and the same seed | 12, and 5 with new kinds of fault | 4, 30, 35, 55, part of 58, aborts at a period of 5 s (106), and what is left of thin rounds (129). Bug 41 and the aborts with no client (28) were gone |
 | 8be2210, with a new seed | 16 | 4, 30, 34, 35, 55, 106 and 129 |
 | fc2206b and 9aeaacd, with the fixes of overload and of censors, and the same seed | 7 | the late start (55). Bugs 30, 106 and 129 did not show. The runs that show 4, 34 and 35 were not played |
+| 1f161f6, with the same seed, 1300 | 4: *within10*, *overdraft*, *sprint* and *changeover* | only P28, the late start (55). The runs that show 4, 34 and 35 were not played |
 
 At 39fd6f0 the check also saw an extra file in one client's folder, which by reading was a write in progress. One more run was cut off before it had collected its results.
 
@@ -23,6 +24,34 @@ At 39fd6f0 the check also saw an extra file in one client's folder, which by rea
 
 Three runs first failed to start, because the check speaks to the client port itself. Two lines had to change. It now offers the present protocol's name, and reads a Status of 35 bytes, where it read 23.
 From 39fd6f0 on, each run has a network namespace of its own.
+This is the whole difference, for the protocol `lanternwall/4`. The list of promises, the judge `check.py`, the workloads and their seeds are as they were.
+
+```diff
+--- a/harness/office.go
++++ b/harness/office.go
+@@ -49 +49 @@
+-		var b [23]byte
++		var b [35]byte
+@@ -66 +66 @@
+-		MinVersion: tls.VersionTLS13, NextProtos: []string{"lanternwall/1"}, InsecureSkipVerify: true,
++		MinVersion: tls.VersionTLS13, NextProtos: []string{"lanternwall/4"}, InsecureSkipVerify: true,
+--- a/run
++++ b/run
+@@ -37,2 +37,2 @@
+-own_disks=() tmpfs=()
+-unshare -Urm true 2>/dev/null && own_disks=(unshare -Urm) tmpfs=(-tmpfs)
++# In a network namespace of its own, each run has all the ports.
++own_disks=(unshare -Urmn bash -c 'ip link set lo up && exec "$@"' -) tmpfs=(-tmpfs)
+@@ -41 +41 @@
+-	local name=$1 workload=()
++	local name=$1 workload=() began=$SECONDS
+@@ -47 +47 @@
+-		timeout 30m "$out/bin/lanternwall-drill" "${workload[@]}" --out "$out/$name" # its own verdict is ignored
++		timeout 30m "${own_disks[@]}" "$out/bin/lanternwall-drill" "${workload[@]}" --out "$out/$name" # its own verdict is ignored
+@@ -54 +54 @@
+-		echo "  load at the end: $(cut -d' ' -f1-3 /proc/loadavg), with $(nproc) cores for this run"
++		echo "  load at the end: $(cut -d' ' -f1-3 /proc/loadavg), with $(nproc) cores for this run; it took $((SECONDS - began)) s"
+```
 
 Five rules were added or tightened, and none was loosened:
 
@@ -33,7 +62,22 @@ Five rules were added or tightened, and none was loosened:
 - A server that says `serving` must name the newest round.
 
 The last rule failed. A server that had just been cut off said `serving` for up to 5 s while it answered 503. That was mended with [bug 28](bug-28-keyless-serving.md), and has a test.
-The later checks had only the first four of these rules, and applied them to some runs only.
+The later checks had only the first four of these rules, and applied them to some runs only. They are in a second judge, beside the first:
+
+```diff
+--- a/check.py
++++ b/check_strict.py
+@@ -169 +169 @@
+-                if r and later and (r["outcome"] != "published" or r["unrecovered"]):
++                if r and later:
+@@ -175,0 +176 @@
++            self.check("P14", not p.of("kept"), f"{name} was kept")
+@@ -486 +487 @@
+-                if e["latest"] is not None:
++                if True:
+@@ -512,0 +514 @@
++            if calm and e["began"] > self.start: self.check("P55", e["latest"] is not None and e["got"] is not None, f"error at {self.at(e['began'])}: {self.faulty_at(e['began'], e['t'])}")
+```
 
 ## Explained later
 
