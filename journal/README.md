@@ -5,7 +5,7 @@ Why Lanternwall is as it is, and what failed on the way. For the system as it is
 
 ## The story
 
-Today 50,000 clients can each send 4.7 KB a round, and seven servers publish the posts without learning who sent which. It took four steps.
+Today each of 50,000 clients sends about 20 KB a round, and seven servers publish the posts without learning who sent which. It took five steps.
 
 **1. Whole tables.** In the first design every client sent an encrypted table with room for everybody's posts. The servers added the tables up, and
 decrypted only the sum. The hard part was [finding a client who sends noise](defence.md), without exposing anyone else. It worked, but a client sent nearly 300 KB a
@@ -19,11 +19,14 @@ or block them. Now each server signs its own addresses. The first flaw also show
 **3. Factored tables.** One client's table is nearly all zeros. It is only a product: the cells that the client picks, times its text. So a client now sends those
 two factors, and [the servers multiply](factored-tables.md#what-a-server-computes). The idea is from Blinder, which needs nine servers to survive two liars.
 [A check of our own](factored-tables.md#opening-a-product-with-seven-servers-two-of-which-lie) makes seven enough. Nobody can choose cells any more, so nobody can jam them. Then we
-[stopped sending every post to every client](outbox.md#what-a-client-receives), and [sent the secrets once in ten rounds](sealing.md#step-3-dealing-seeds-once-for-ten-rounds). That gave the 4.7 KB. Factored tables are the default, and a federation can still choose whole ones.
+[stopped sending every post to every client](outbox.md#what-a-client-receives), and [sent the secrets once in ten rounds](sealing.md#step-3-dealing-seeds-once-for-ten-rounds). That gave 4.7 KB a round. Factored tables are the default, and a federation can still choose whole ones.
 
 **4. Phones and operators.** With uploads that small, [the client could run in a browser](browser.md), though we have not yet measured a real phone. Its page
 [lets a source wait for a crowd, or cancel](outbox.md#the-page-and-holding-or-cancelling-a-post). Operators can [found a federation on one call](founding.md#setting-up-in-an-hour), [replace a server](changing-servers.md#replacing-a-server),
 [remove a member](ledger.md#members-who-go-away-and-members-who-must-go), and [withhold a post](records.md#withholding-a-post) from their own copy.
+
+**5. The bugs.** A review then found [48 bugs](#the-bugs), and mending them brought about a hundred more to light. Some could fork the bulletin, or let two servers name a sender.
+One fix [gave the table room for every member](bug-34-overfill.md), which raised the 4.7 KB to about 20 at full size. [Some bugs are still open](../README.md#known-issues).
 
 Nobody outside the project has reviewed any of it. [One file](next.md) says what we would do next.
 
@@ -31,7 +34,7 @@ Nobody outside the project has reviewed any of it. [One file](next.md) says what
 
 Each file is about one decision. It gives the result first, and then the problem, the options with their numbers, the choice, and the mistakes. Start with [the defence](defence.md): most of the rest follows from it.
 
-The result at the top is what holds today. The sections below it were written with the code, so their "now" and their figures are of that moment, mostly on a shared and busy machine.
+The result at the top is what held before the review of b1f8cdc. Where a [bug](#the-bugs)'s file disagrees with it, that file is newer. The sections below it were written with the code, so their "now" and their figures are of that moment, mostly on a shared and busy machine.
 
 **Names are those of their time.** Many in the code have since been [changed to standard ones](names.md), and commands and paths have moved: `lanternwall drill` is now `lanternwall-drill`. Older sections say "table" for a whole table.
 
@@ -74,10 +77,11 @@ The result at the top is what holds today. The sections below it were written wi
 | [outside.md](outside.md) | Whether the promises hold for someone who did not write the code | Five faults were found and mended. On thin links, censors can still cost a client a round |
 | [baseline.md](baseline.md) | What later versions are measured against | Commit 22d7d86. A client's traffic has since fallen from 381 KB a round to 4.9 |
 
-Four files are not decisions, and nor are [the bugs](#the-bugs):
+Five files are not decisions, and nor are [the bugs](#the-bugs):
 
 - [traps.md](traps.md) lists each attack on the obvious build, its test, and how that failed without the defence.
 - [repeated-checks.md](repeated-checks.md) has each run of the check of promises since the review, and what broke.
+- [suspicions.md](suspicions.md) has what the review and the testers only suspected, and what came of each.
 - [cometbft-report.md](cometbft-report.md) is a draft, not yet sent, of what we found in CometBFT, for its maintainers.
 - [next.md](next.md) says what we would do next about replies to a source, longer posts, enrolment that a newsroom cannot link to a client, and attacks that watch who is present.
 

@@ -1,4 +1,4 @@
-# A client whose folder was restored or copied keeps its posts, and asks
+# A client whose folder was restored or copied published a post twice
 
 ## How it showed
 

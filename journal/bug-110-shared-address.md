@@ -10,6 +10,10 @@ It was left open by bugs [21](bug-21-unread-replies.md) and [22](bug-22-web-over
 2. Evict the reader's connection, by opening 2,000 more between two of its reads.
 3. Fill the reader's turn with requests of the same kind, so that it gets status 503.
 
+## Cause
+
+A port has bounded room, and tells readers apart only by their addresses. Those who share one compete for the same room.
+
 ## Fix
 
 The first is mended by [bug 109](bug-109-large-rounds.md): no form of a round needs room that others hold. A page or the feed still does.
@@ -23,6 +27,10 @@ If it drops the oldest or the idlest, the attacker comes later. If it refuses th
 The same holds for turns. In the test, 51 requests are alike and ten can be served in time. Serving the newest first would pass that test, and fail one whose flood comes after the reader.
 
 A reader's remedy is another address, or another server or mirror. `read` asks the other servers by itself.
+
+## Cost
+
+Only that of [bug 109](bug-109-large-rounds.md#cost).
 
 ## Test
 

@@ -1,4 +1,4 @@
-# A post from a voided round goes again only on its owner's word
+# Sending a voided round's post again could name its sender
 
 ## How it showed
 

@@ -38,6 +38,10 @@ A fourth was not built:
 
 Links that carry every member's upload at one entry would end it. At 50,000 members that is 5 GB a round.
 
+## Cost
+
+Nothing was changed.
+
 ## Test
 
 `TestABurstOfMembersLosesNoForwardToAnHonestPeer` shows the loss, and `TestABurstOfMembersAtOneEntryAbortsNoRound` the abort. Both are marked `entry-burst`.

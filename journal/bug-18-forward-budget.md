@@ -23,7 +23,7 @@ A peer counts what an entry has spent, and not what is left. So the whole limit 
 
 A client that restarts and offers again to the same entry is refused, unless it is admitted already. It then goes to another server.
 
-An entry's queue for a peer still holds 15,000 forwards. Members can fill it only by uploading faster than that peer can check. That was not played.
+An entry's queue for a peer still holds 15,000 forwards. Members can fill it only by uploading faster than that peer can check. That is [bug 143](bug-143-entry-burst.md).
 
 ## Test
 

@@ -1,4 +1,4 @@
-# A browser reaches the servers by plain requests, so that none can crash its tab
+# One lying server could crash a browser's tab
 
 ## How it showed
 

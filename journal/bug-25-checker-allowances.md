@@ -41,11 +41,11 @@ Eighteen of CI's drills, and *smoke*, were played on five cores, often beside ot
 | *floods* | up to 40 of 300, in both runs | two servers that flood, at 5 s |
 | *sleeper* | one of 31 when a server was paused, and up to five later, in one run of two | a silent server at 4 s, and busy cores |
 
-They are marked with `kept-out`. The other marks were reasoned from the workloads. *Medley* and *smoke* passed without theirs.
+They were marked with `kept-out`, and are now with [`short-period`](bug-106-short-period.md). The other marks were reasoned from the workloads. *Medley* and *smoke* passed without theirs.
 
 For ten minutes, up to four drills shared the five cores. That is far less than CI books for them.
 *Attacks*, with both kinds of table, and *crashes* then collapsed, and broke many rules. *Outage* aborted a round too many, and *restart* lacked two clients in one round.
-*Floods* missed 86 submissions, where its test allows 85. This is the known issue `collapse`, and no mark was added for it.
+*Floods* missed 86 submissions, where its test allows 85. That was [bug 26](bug-26-collapse.md), and no mark was added for it.
 With the cores to themselves, *attacks*, *crashes*, *outage* and *restart* passed.
 
 `fresh_answers` found nothing. With the server's check for being up to date taken out, it caught both a restarted server and one on an old disk.
@@ -62,7 +62,7 @@ One excuse is new on purpose: a round may stall if three servers could not vouch
 By their plans, no drill of CI's has such a round that was not excused before.
 
 The reviewer also played drills, one at a time on five cores. *Deadlock* failed: two obstructing servers kept the log from deciding for 5.1 s, so a round aborted as stalled.
-Three of 37 obstructed blocks lost an honest proposer's attempt as well. Why was not established, and it is not mended. The limit of 5 s is as it was, and the older code passed its one run.
+Three of 37 obstructed blocks lost an honest proposer's attempt as well. Why was not established. The older code passed its one run. That abort became [bug 105](bug-105-short-silence.md).
 
 ## What it still cannot see
 

@@ -34,13 +34,13 @@ These were considered, and not built:
 - A round aborts if three servers are down, keyless or restarted during its time, even one after another and with nobody left out. Two liars can abort a round in which a third server restarts.
 - Where fewer than three servers say that they cannot vouch, such an abort comes half a period after the deadline. It came after a third.
 - A crowd that really falls by over a quarter at once loses three rounds. Members who are a quarter of the crowd can cause that once in 21 rounds.
-- Like any round with too few, such a round halves a factored table that has grown.
+- Like any round with too few, such a round halves a factored table that has grown, but [never below its members' width](bug-34-overfill.md).
 
 On an idle machine, three runs of *smoke* at 88cf2c3 and three at 5c9168d did not differ: 0.28 s against 0.27 to 0.30 s from close to cosignature.
 
 ## What is left
 
-Censors beside a third server could still keep out a quarter of the crowd in each round, or any part after three aborts: see [bug 129](bug-129-censored-crowd.md) and [bug 103](bug-103-thin-by-steps.md).
+This fix still let censors beside a third server keep out a quarter of the crowd in each round, or any part after three aborts. The later fixes are [bug 129](bug-129-censored-crowd.md) and [bug 103](bug-103-thin-by-steps.md).
 
 ## Test
 

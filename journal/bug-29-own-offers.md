@@ -42,7 +42,7 @@ At a period of 30 s:
 - With factored tables a post waits 6 s longer, or 17 s longer with the widest.
 - Uploads of whole tables reach the servers at 1.43 times the rate. That was not measured at full size, or on thin links between servers.
 - A server that says nothing holds a client up for a turn, 5 s to 12 s, where it was 2.1 s.
-- The third server's turn lasts until the deadline. A client whose first three servers are all silent no longer tries a fourth.
+- The third server's turn lasts until the deadline. A client whose first three servers were all silent no longer tried a fourth. [Bug 128](bug-128-late-silence.md) mended that.
 
 ## Test
 

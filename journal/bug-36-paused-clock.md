@@ -21,7 +21,7 @@ The clock still moves only on the word of three servers.
 Six handshakes, at most once in four periods, and only when the clock is wrong.
 
 A record cannot show an error that is smaller than the record's own delay. Nor does it show a clock that has drifted ahead, until records seem late.
-Such a client still takes part, and is corrected at its next new connection.
+Such a client still takes part, and is corrected at its next new connection, or by [the hourly check](bug-113-small-clock-errors.md).
 
 ## Test
 

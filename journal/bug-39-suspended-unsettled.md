@@ -1,4 +1,4 @@
-# A suspended or removed member can settle its last rounds
+# A suspended or removed member never learned what became of its post
 
 ## How it showed
 

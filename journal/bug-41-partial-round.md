@@ -1,4 +1,4 @@
-# A reader's page shows only whole rounds, and a client adds up no old trouble
+# A reader's page showed part of a round, and a client said "stalled" for old trouble
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# A client shows a server no head between an offer and its body
+# A client sent a head between an offer and its body
 
 ## How it showed
 

@@ -29,6 +29,10 @@ A mark proves that `data/` is as new as the home. It cannot prove that the home 
 Six servers with sound marks do prove more than five: it takes four old machines to deceive them, where three deceive five. And a wait of any length fails if the seventh stays away for longer.
 So a short wait for six would be a fair trade for some. But the wait costs only time, and a second bulletin ends the federation. We kept the wait.
 
+## Cost
+
+Nothing was changed. The wait is a cost of [bug 2's fix](bug-02-second-history.md#cost).
+
 ## Test
 
 `TestSixSoundServersGoOnWithinTwoPeriodsOfAPowerCut` is the first story, and is marked `late-after-power-cut`.

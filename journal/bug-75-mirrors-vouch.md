@@ -14,7 +14,7 @@ From a named source, any 404 counted as fresh word that a round did not exist. S
 ## Fix
 
 A 404 that means "not published yet" has the header `Lanternwall-Age`: how long ago a server knew that. A mirror counts its 30 seconds from then.
-From a named source, a 404 without the header is an error.
+From a named source, a 404 without the header is an error. Since [bug 158](bug-158-foreign-404.md) that holds for every source.
 
 ## Cost
 

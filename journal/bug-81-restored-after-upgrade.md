@@ -1,4 +1,4 @@
-# A folder restored after the upgrade keeps its posts, and asks
+# A folder restored after the upgrade published its post twice
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# A deleted outbox is not taken for a copied folder
+# A deleted outbox was taken for a copied folder
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# A reader fetches the rounds that it missed, or names them
+# A reader's page lacked the rounds that it had missed, and named no gap
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# A list of withheld posts that is cut short is refused
+# A list of withheld posts that was cut short brought posts back
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# A fuller copy of a kept round replaces its notices
+# A reader kept a notice after it had a fuller copy of the round
 
 ## How it showed
 

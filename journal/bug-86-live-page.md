@@ -1,4 +1,4 @@
-# An open page calls nothing the newest while its server does not
+# An open page called old rounds the newest while its server was behind
 
 ## How it showed
 

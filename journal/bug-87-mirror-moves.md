@@ -1,4 +1,4 @@
-# A mirror remembers the servers that have moved
+# A mirror forgot the servers that had moved
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# `status` says when a server listens on another port than it announces
+# `status` said "All is well" of a server that listened on another port than it announced
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# `vote` says that a vote cannot be renewed
+# `vote` implied that voting again renews a vote
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# The page keeps nothing that shows which post was its owner's
+# The page kept an ID that showed which post was its owner's
 
 ## How it showed
 

@@ -22,7 +22,7 @@ The review of b1f8cdc suspected these by reading, and had no test for them.
 
 - The page says "Waiting" when Cancel is too late. It was true, and is [bug 111](bug-111-late-cancel.md).
 - `post` loses sight of a post with many steps. It was true, and is [bug 112](bug-112-endless-steps.md).
-- Small errors of the clock stay. It was true, and is [bug 113](bug-113-small-clock-errors.md). Steps are mended, and a clock that runs fast is still open.
+- Small errors of the clock stay. It was true, and is [bug 113](bug-113-small-clock-errors.md). That covers steps, and a clock that runs fast.
 - A removed member never learns of its post. [Bug 39](bug-39-suspended-unsettled.md) covered it: every key that the ledger knows is sent old rounds.
 - A client with a frozen terminal goes on, and publishes. [Bug 40](bug-40-cancel-blocked.md) covered it: the page answers, so the post can be cancelled.
 - A browser ignores a new link after an exclusion or a forgotten passphrase. [Bug 43](bug-43-client-stuck.md) covered those two. Joining again only to read still takes clearing the site's data, because a link alone must erase nothing.
@@ -72,7 +72,7 @@ The review of b1f8cdc suspected these by reading, and had no test for them.
 
 - The network can halve the crowd as two liars could. [Bug 11](bug-11-bisection.md) covered it: a round whose tags may be open is never given up.
 - A given-up round hides how thin its crowd was. Since bug 11 its tags are not opened, so it shows nothing of that crowd.
-- Colluders can use up the forwards of all five honest entries, and a restarted peer allows only 64. [Bug 18](bug-18-forward-budget.md) covered both. The queue of 15,000 was not played.
+- Colluders can use up the forwards of all five honest entries, and a restarted peer allows only 64. [Bug 18](bug-18-forward-budget.md) covered both. The queue of 15,000 is [bug 143](bug-143-entry-burst.md).
 - Liars can demote the honest servers again after each miss. [Bug 19](bug-19-herding.md) covered it.
 - Liars beside a third server can admit a crowd that grows slowly, and so narrow down an old post. Still true in part, and not shown by a test. [Bug 27](bug-27-thin-round.md) refuses a fallen crowd, but only three times in 21 rounds. The threat model states that limit.
 
