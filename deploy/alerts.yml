@@ -64,7 +64,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Rounds keep aborting."
-          action: "Overfull rounds mean lasting demand or spam, and given-up ones mean that servers are too slow."
+          action: "Overfull rounds mean lasting demand or spam, and given-up ones mean that servers are too slow. Stalled ones mean that fewer than five could take uploads."
 
       - alert: LanternwallCrowdThin
         expr: lanternwall_participants < 1.2 * lanternwall_min_crowd

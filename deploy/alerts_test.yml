@@ -111,7 +111,7 @@ tests:
           - exp_labels: {job: "lanternwall", instance: "a", severity: "ticket"}
             exp_annotations:
               summary: "Rounds keep aborting."
-              action: "Overfull rounds mean lasting demand or spam, and given-up ones mean that servers are too slow."
+              action: "Overfull rounds mean lasting demand or spam, and given-up ones mean that servers are too slow. Stalled ones mean that fewer than five could take uploads."
 
   - interval: 1m
     input_series:
