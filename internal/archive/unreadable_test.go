@@ -155,7 +155,7 @@ func TestALostIndexAndOneDamagedRoundCostNoOtherRoundsText(t *testing.T) {
 	check(t, os.Remove(filepath.Join(dir, "index")))
 	flipAt(filepath.Join(dir, "rounds"), 20)
 	a := open(t, dir)
-	fetchWanted(t, a, log)
+	check(t, a.Fill(log.Rounds[0])) // only the damaged round: no peer has the text of round 2
 	check(t, a.Append(log.Rounds[0]))
 	check(t, a.Append(log.Rounds[1]))
 	check(t, a.Append(log.Without(log.Rounds[2], "", 3)))
