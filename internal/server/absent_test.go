@@ -22,8 +22,10 @@ func TestRealServersAdmitAClientBesideAnAbsentServer(t *testing.T) {
 	g.start(allServers...)
 	source := g.enrol()
 	g.waitForAllKeys()
-	g.finishRound() // so that the next round has only just begun
 	g.stop(5)
+	for tries := 0; tries < 5 && time.Until(g.terms().Deadline) < period*2/3; tries++ {
+		g.finishRound()
+	}
 
 	hasSource := func(e ledger.Holdings) bool {
 		return slices.ContainsFunc(e.Submissions, func(m receipt.SubmissionID) bool { return m.Client == source.id })
