@@ -79,6 +79,24 @@ The later checks had only the first four of these rules, and applied them to som
 +            if calm and e["began"] > self.start: self.check("P55", e["latest"] is not None and e["got"] is not None, f"error at {self.at(e['began'])}: {self.faulty_at(e['began'], e['t'])}")
 ```
 
+## Tests that were changed from 8be2210 to 1f161f6
+
+A reader who wrote none of these changes judged them.
+
+| change | as strict as before? |
+| --- | --- |
+| The test cluster hides `Absent` | Each test demands what it did. `TestOldDisksDoNotBeginASecondBulletin` had failed because the cluster itself holds a round up, and three servers were then rightly named. But no test of real servers required an admission beside an absent one. `TestRealServersAdmitAClientBesideAnAbsentServer` now does, and fails without that rule |
+| A script replaces the simulation's goal "too few contributions" | Yes, for the rule. The script fails if the check is removed, or if two contributions suffice. The schedules still apply the invariant, but no longer reach that case among random faults |
+| Four scripts are skipped with `-short` | Yes. Three had been skipped with it as known bugs, and the fourth was new. They run with the slow tests, but not under the race detector |
+| `TestASnapshotsUpgradeNamesARound` | Stricter. It now fails without its check |
+| [Bug 186](bug-186-opener-chose-short-period.md): the stranger has a loopback address | Yes. The same commands must give the same answers |
+| [Bug 205](bug-205-index-and-round.md): the test fetches the rounds that it wants | **No.** It fetched them with all their texts, which no peer has. So it passed when the later round was erased and wanted. It now gets only the damaged round, and fails then |
+| `starve`, `starve-restart` and `starve-usual` have their limits in `cpu` | The load is the same, but for `starve-usual`'s limit, which begins 1.5 s later. The verdict is weaker, because `cpu` turns on the excuses of the next row |
+| The checker excuses a squeeze, and a change of keys under a limit | **No.** Both count as an outage of all seven servers, and so does a squeeze of the clients. A change of keys excuses three or four rounds in every ten, however high the limit. No promise has that exception |
+| The marks `slow-recovery`, with `comesBack` | Stricter than the one mark on the whole drill at 8be2210. **But the bound is loose.** It is seven periods, where the known issue says five. In `starved`, two of the three calm spans after a squeeze have six periods, so nothing bounds those recoveries |
+
+The last three rows are from reading, and describe 1f161f6.
+
 ## Explained later
 
 - With two servers killed beside a liar, one round lacked 89 of 600 clients. Later runs lacked 78 and 139. That is what is left of thin rounds: under a quarter is missing, so the round is opened.

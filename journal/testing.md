@@ -5,7 +5,7 @@
 - **A drill** runs real servers and clients under faults, on one machine or many, with no coordinator. Two of its servers can be traitors. No lie of theirs gave a wrong result, but they broke progress three times.
 - **Every check on input is removed in turn,** and a test must fail. At first none did for 366 of 593. Now 1,078 are either caught or among 98 exemptions.
 - **Each of 41 attacks and faults does harm** once its defence is taken out. One tool does that, and removes the checks.
-- **One checker** of 31 rules judges every drill. The quick tests take four minutes on two cores, and CI runs the slow ones too.
+- **One checker** of 31 rules judges every drill. The quick tests take under six minutes on two cores, and CI runs the slow ones too.
 - **Hostile readings** found the worst faults, which every test had missed. Five of them covered large parts of the code. All were made inside the project.
 
 CI misses its aim of 15 minutes, because tests that judge real time fail when they are short of cores.
@@ -518,6 +518,21 @@ The next two runs failed under the detector too, each in a test that assumed a b
 `TestAnExcludedClientGetsNoSlotAndNoRoom` asked a server that had the round from a peer before its own ledger had the verdict; it now waits for that block.
 We also ran fewer tests at once (d2b951b), and took that back: the load is what showed these two mistakes.
 
+### The longest packages
+
+By 1f161f6, `.ci/run` took up to 51 minutes on 32 cores. The drills took 20. Most of the rest was spent waiting for one package, with most cores idle.
+
+| step | seconds | its longest package | the next |
+| --- | ---: | --- | --- |
+| slow tests | 528 | `internal/server`, 516 | `internal/simulation`, 333 |
+| race | 1,196 | `internal/simulation`, 1,074 | `client`, 874, and `internal/server`, 602 |
+
+Those packages now go on beside the next step. The race tests of the simulation and the client use virtual time, so they start before all else.
+The simulation's run in two processes: one takes a pattern of names with `-run`, and the other the same pattern with `-skip`. So no test can fall between them.
+Every other package is taken from `go list`. The step `mutate` and the drills first wait for all of these to end.
+
+We did not run all slow tests beside all race tests. That would save four minutes more, but both begin by filling the machine, and tests in real time would starve.
+
 ### Failing by chance
 
 CI then failed once on the drill `jam`, with every promise kept: "the jam caught no honest post". Honest clients draw their cells from
@@ -632,7 +647,7 @@ CI runs the 14 of the simulation. The 27 of the drill take 4 min 24 s on 16 core
 
 ## Quick tests
 
-**From a fresh clone on two cores, with an empty build cache, `go test ./...` takes about four minutes.** It took 14.5 minutes at 7c67781, and more after that. A slow test now begins with `slowtest.Mark(t)`, and runs only with the tag `slow`, which CI sets.
+**From a fresh clone on two cores, with an empty build cache, `go test ./...` takes under six minutes.** It took 5 min 38 s at 1f161f6, and about four minutes when the tests were first divided. It took 14.5 minutes at 7c67781, and more after that. A slow test now begins with `slowtest.Mark(t)`, and runs only with the tag `slow`, which CI sets.
 
 Building is most of what is left. With no test run at all, the command took 187 s and 233 s on a busy machine. Of 360 s of work, compiling was 245, linking 59 and vetting 55. CometBFT brings libp2p, QUIC and WebRTC with it, and the test that sends a post through seven real servers needs CometBFT.
 

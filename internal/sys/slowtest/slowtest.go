@@ -2,7 +2,7 @@
 // two cores calls [Mark], and then runs only with the build tag "slow", which CI sets.
 //
 // The tag adds most tests of real servers. It is off for the time: on two cores the tests took 14.5
-// minutes with them, and about four without. Set it before a change is handed in. See "Quick tests" in
+// minutes with them, and under six without. Set it before a change is handed in. See "Quick tests" in
 // journal/testing.md.
 package slowtest
 
