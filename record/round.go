@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -83,6 +84,17 @@ func (r *Round) verify(fed *federation.Federation, check linesVerifier) ([]int, 
 		}
 	}
 	return signers, nil
+}
+
+// OfLaterEra reports whether the round seems to be of an era that fed lacks. Its checkpoint does not cover it
+// by fed's rules, yet three of fed's servers have signed that checkpoint for this round's number.
+func (r *Round) OfLaterEra(fed *federation.Federation) bool {
+	body, lines, _ := splitCheckpoint(r.Checkpoint)
+	signers := slices.DeleteFunc(signersOf(lines), func(server int) bool {
+		return verifyWitnessLine(fed, server, body, lines[server-1]) != nil
+	})
+	return len(signers) > federation.Faulty && bytes.HasPrefix(body, fmt.Appendf(nil, "%s\n%d\n", fed.Origin(), r.Number+1)) &&
+		!slices.Equal(body, r.checkpointBody(fed, r.Proof))
 }
 
 // ErrOtherFederation is returned for a round whose checkpoint names another log.

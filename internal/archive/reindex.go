@@ -14,8 +14,8 @@ import (
 )
 
 // reindex takes back the sound rounds that follow the index's end. They would be overwritten
-// otherwise, and they may hold the last copy of a text. For that reason it fails if it cannot read them.
-// A damaged round between them gets no index entry, and is mended like any other.
+// otherwise, and they may hold the last copy of a text. For that reason it fails if it cannot read
+// them, or lacks their era. A damaged round between them gets no index entry, and is mended like any other.
 func (a *Archive) reindex() error {
 	size, err := a.rounds.Seek(0, io.SeekEnd)
 	if err := cmp.Or(err, a.rounds.Sync()); err != nil { // an entry must not reach the disk before its round
@@ -27,6 +27,9 @@ func (a *Archive) reindex() error {
 		separate, err := os.ReadFile(separatePath(a.dir, n))
 		if rounds.err != nil || durable.Lost(err) {
 			return fmt.Errorf("its index ends before round %d, and the disk cannot read what follows", a.next)
+		}
+		if ahead.ofLaterEra {
+			return fmt.Errorf("round %d is of a later era: copy a newer federation.toml from another server", ahead.round.Number)
 		}
 		b, _ := spool.Salt(n).Cut(separate)
 		r, own := a.cosigned(n, b), original{offset: a.roundsEnd, end: a.roundsEnd}
@@ -66,6 +69,7 @@ type original struct {
 	round       *record.Round // nil if there is none
 	offset, end int64
 	afterDamage bool // the search passed over more than zeros
+	ofLaterEra  bool // the round cannot be verified, since the federation's file is too old
 }
 
 const (
@@ -83,8 +87,11 @@ func (a *Archive) nextOriginal(rounds io.ReaderAt, n uint64, from int64) origina
 			prefix, offset := block[i:i+searchPrefix], from+int64(i)
 			length, number := binary.BigEndian.Uint32(prefix), binary.BigEndian.Uint64(prefix[spool.HeaderSize+1:])
 			if 0 < length && length <= record.MaxRound && number >= n && number < 1<<32 {
-				if r := a.cosigned(number, readRecord(rounds, number, offset)); r != nil {
-					return original{r, offset, offset + spool.HeaderSize + int64(length), afterDamage}
+				b := readRecord(rounds, number, offset)
+				if r := a.cosigned(number, b); r != nil {
+					return original{r, offset, offset + spool.HeaderSize + int64(length), afterDamage, false}
+				} else if r, err := record.ParseRound(b); err == nil && r.Number == number && r.OfLaterEra(a.Federation()) {
+					return original{round: r, ofLaterEra: true}
 				}
 			}
 			afterDamage = afterDamage || prefix[0] != 0

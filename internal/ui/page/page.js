@@ -127,7 +127,8 @@ function showPosts() {
     if (post.late && !["sent", "saved"].includes(step) && ["", "crowd", "newcomer", "offline"].includes(post.hold)) {
       setText($(".step", item), say("step.leaving"));
     } else if (post.text && (post.hold || step !== "kept") || ended) {
-      const name = step === "cancelled" && post.copied ? "step.cancelledhere" : `step.${step}`;
+      const cancelled = post.copied ? "step.cancelledhere" : post.earlier ? "step.cancelledearlier" : "step.cancelled";
+      const name = step === "cancelled" ? cancelled : `step.${step}`;
       setText($(".step", item), post.hold ? say(`hold.${post.hold}`, number(figure)) : say(name));
     }
     setText($(".cancel", item), say(post.late ? "mine.once" : "mine.cancel"));

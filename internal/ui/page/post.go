@@ -227,6 +227,8 @@ func (c *apiClient) watch(
 				progress(describe(id, step))
 				if step == client.Cancelled && p.Copied {
 					progress("another copy of this folder may have published it, or may still do so")
+				} else if step == client.Cancelled && p.Earlier {
+					progress("this client will not publish it; if its folder was restored from a backup or copied, another copy may have done so")
 				}
 				if step == client.Published || step == client.Cancelled {
 					return step, nil

@@ -1,0 +1,61 @@
+package archive
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/spool"
+)
+
+// Rounds 3 to 5 are of a later era. The index is lost, and the federation's file is from an old backup.
+func TestAnOldFederationFileAndALostIndexCostNoRound(t *testing.T) {
+	for name, damaged := range map[string][]uint64{"no damage": nil, "damage at the change": {2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			dir, log := t.TempDir(), postsLog(3)
+			log.Federation = secrets.Replaced(1, 3)
+			for range 3 {
+				log.Publish("later")
+			}
+			a := open(t, dir)
+			check(t, a.Learn(log.Federation.Federation))
+			fill(t, a, log.Rounds)
+			for _, n := range damaged {
+				flipAt(filepath.Join(dir, "rounds"), must.Get(a.readIndex(n)).Offset+2)
+			}
+			check(t, os.Remove(filepath.Join(dir, "index")))
+
+			if a, err := Open(dir, secrets.Federation); err == nil { // it learns of the era, and fetches what it lacks
+				check(t, a.Learn(log.Federation.Federation))
+				for _, r := range log.Rounds[a.NextRound():] {
+					check(t, a.Append(log.Without(r, "", 1)))
+				}
+				a.Close()
+			} else if !strings.Contains(err.Error(), "newer federation.toml") {
+				t.Errorf("the advice is: %v", err)
+			}
+			a = must.Get(Open(dir, log.Federation.Federation))
+			defer a.Close()
+			wantRound(t, a, log.Rounds[5])
+		})
+	}
+}
+
+// Members can fill a round with what looks like another. If a crash tears that round, the server must still start.
+func TestNoImitationPassesForARoundOfALaterEra(t *testing.T) {
+	log, other := postsLog(3), logOf(3)
+	twoLiars, copied := *log.Sign(log.Rounds[2].Record, 6, 7), *log.Rounds[2]
+	copied.Checkpoint = log.Rounds[1].Checkpoint
+	renumbered := *other.Rounds[2]
+	renumbered.Checkpoint = bytes.Replace(copied.Checkpoint, []byte("\n2\n"), []byte("\n3\n"), 1)
+	dir := t.TempDir()
+	a := open(t, dir)
+	fill(t, a, log.Rounds[:2])
+	frame := func(b []byte) []byte { return spool.Salt(2).Frame(nil, b) }
+	must.Get(a.rounds.WriteAt(slices.Concat(frame(twoLiars.Bytes()), frame(copied.Bytes()), frame(renumbered.Bytes())), a.roundsEnd))
+	fill(t, open(t, dir), log.Rounds)
+}
