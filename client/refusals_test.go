@@ -132,3 +132,30 @@ func TestJoinBlamesTheProxyOnlyIfItCannotBeReached(t *testing.T) {
 		}
 	}
 }
+
+// Servers hang up at a change of era, close their ports for a moment, and forget what they were asked.
+func TestJoinOutlastsServersThatHangUp(t *testing.T) {
+	t.Parallel()
+	fed := publishing(t, func(fed *federationtest.Federation, _ int) []byte { return fed.Marshal() })
+	var dials [1 + federation.Size]atomic.Int32
+	cfg := client.Config{Folder: new(client.Memory), Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		n := 1 + slices.IndexFunc(fed.Servers[:], func(s federation.ServerCard) bool { return s.ClientAddress == address })
+		if n == 0 {
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+		try := dials[n].Add(1)
+		if try == 2 {
+			return nil, net.ErrClosed
+		}
+		ours, theirs := net.Pipe()
+		acceptor := must.Get(wire.NewAcceptor(fed.Key(n).Identity, func(ed25519.PublicKey) bool { return true }))
+		go func() {
+			defer theirs.Close()
+			if conn, _, err := acceptor.Accept(ctx, theirs); err == nil && try > 2 {
+				conn.Send(&wire.Refusal{Reason: wire.Used})
+			}
+		}()
+		return ours, nil
+	}}
+	wantError(t, "joining", client.Join(t.Context(), cfg, fed.Invite(1).String()), "already been used")
+}

@@ -41,6 +41,14 @@ func (k *keeper) startNewcomer() error {
 	return k.newcomer.Start()
 }
 
+// operatorsHome returns the newcomer's home once that server has the seat. A founder that is down never retires.
+func (k *keeper) operatorsHome() string {
+	if c, err := homedir.Load(k.NewcomerHome(k.number)); err == nil && c.Federation.EverHadSeat(c.Key) {
+		return c.Home
+	}
+	return k.holder().home
+}
+
 // vote acts as the seat's operator, who votes for a replacement from when it is due until it has
 // happened. A founder that is ever hostile never votes.
 func (k *keeper) vote(ctx context.Context, timeline *run.Timeline, r workload.Replacement) {
@@ -51,7 +59,7 @@ func (k *keeper) vote(ctx context.Context, timeline *run.Timeline, r workload.Re
 		return
 	}
 	for pause := time.Until(start.Add(k.Workload.Periods(r.Period - 1))); wait.Sleep(ctx, pause); pause = time.Second {
-		home := k.holder().home
+		home := k.operatorsHome()
 		fed, err := federation.Load(filepath.Join(home, homedir.FederationFile))
 		if err == nil && fed.Server(r.Server).Identity.Equal(card.Identity) {
 			return

@@ -68,6 +68,19 @@ func from(e Statement, servers ...int) (block []Signed) {
 // submit applies a block in which each of the servers says e.
 func (w *testLedger) submit(e Statement, servers ...int) { w.Apply(w.clock, from(e, servers...)) }
 
+// Apply also checks that no block makes the ledger look like another history's. That would stop a server.
+func (w *testLedger) Apply(blockTime time.Time, statements []Signed) {
+	if _, isTest := w.t.(*testing.T); !isTest || len(w.clients) > 1000 {
+		w.Ledger.Apply(blockTime, statements)
+		return
+	}
+	before := *w.Ledger
+	before.clients, before.newsrooms = slices.Clone(w.clients), slices.Clone(w.newsrooms)
+	if w.Ledger.Apply(blockTime, statements); !w.Continues(&before) {
+		w.t.Error("the ledger does not continue itself")
+	}
+}
+
 func (w *testLedger) round(n uint64) View {
 	w.t.Helper()
 	for _, r := range w.Rounds() {

@@ -102,6 +102,8 @@ type Config struct {
 	// Behind, if set, reports whether there is proof that the log has gone further than the App has.
 	// The Log then stops signing until it has caught up.
 	Behind func() bool
+	// Contradicts, if set, reports whether no blocks can lead from the App's state to that snapshot of an App.
+	Contradicts func(snapshot []byte) bool
 
 	// Request carries a request to that peer's [Log.HandleRequest], over an authenticated
 	// channel. It is called concurrently, and must return when ctx ends.

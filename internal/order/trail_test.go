@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"testing"
@@ -55,7 +56,22 @@ func TestALedgerThatNobodyRemembersIsSetAside(t *testing.T) {
 	}
 }
 
-// The same, but what counts is that the server should not serve the second history.
+// The same, but the second history lacks something that the server's own ledger has for good.
+func TestASnapshotThatContradictsTheLedgerIsNotTaken(t *testing.T) {
+	t.Parallel()
+	for forkAt, want := range map[int64]int64{5: 7, noFork: 22} {
+		l, others := handMadeLog(t, 7, noFork), handMadeLog(t, 22, forkAt)
+		others.chain.landmarks.kept = nil
+		l.cfg.Contradicts = func(snapshot []byte) bool { return len(snapshot) > 0 && forkAt != noFork }
+		lie, before := l.chain.trailAt(7), filesOf(l)
+		stopped := catchUpFrom(l, others, all[:5], withTrails(lie, lie, nil, nil, nil))
+		if l.chain.head().height != want || want == 7 && (!errors.Is(stopped, ErrForked) || !maps.Equal(filesOf(l), before)) {
+			t.Errorf("with a fork at %d, the server is at block %d: %v", forkAt, l.chain.head().height, stopped)
+		}
+	}
+}
+
+// The same, but the snapshot contradicts nothing in the ledger. The server should still not serve the second history.
 func TestNoSecondHistoryIsFollowedWhenNobodyRemembersTheFirst(t *testing.T) {
 	t.Parallel()
 	knownbug.Mark(t, "forgotten-fork")

@@ -51,10 +51,13 @@ func (r *Round) reportError(what string, err error) bool {
 // audit runs the steps up to the verdict, and votes for the verdict once the sum is on disk. With
 // the sum and the seeds, a server can finish a decided round however often it is restarted.
 func (r *Round) audit() error {
-	if fallen, err := r.crowdHasFallen(r.Undecided); err != nil {
+	fallen, err := r.crowdHasFallen(r.Undecided)
+	if err != nil {
 		return err
-	} else if fallen {
-		r.Submit(ledger.VerdictVote{Round: r.Number, Verdict: record.Verdict{Outcome: record.TooFew, Participants: r.crowd()}})
+	}
+	tooFew := ledger.VerdictVote{Round: r.Number, Verdict: record.Verdict{Outcome: record.TooFew, Participants: r.crowd()}}
+	if fallen && !r.isOutvoted(tooFew) {
+		r.Submit(tooFew)
 		return nil
 	}
 	done := r.Monitor.Auditing()

@@ -293,6 +293,23 @@ func TestAServerNamesAPeerAsAbsentOnlyAfterWaitingForIt(t *testing.T) {
 	}
 }
 
+// The seventh server's clock is a second slow. Two liars keep the log still for four seconds, from just
+// before it would vouch. It needs a block for that.
+func TestASlowClockAndAPauseGetNobodyNamedAsAbsent(t *testing.T) {
+	defer func(usual *federationtest.Federation) { fed = usual }(fed)
+	fed = federationtest.New(federationtest.Options{Seed: "stand", Tables: federation.Whole, Period: federation.LeastPeriod})
+	withServer(t, "", func(s *testServer) {
+		s.log(ledger.Upgrade{}, five...)
+		s.HandleForward(2, s.forward(newSubmission(1, 'a')))
+		s.vouch(true, true, five...)
+		time.AfterFunc(time.Until(s.round.Terms.Deadline)+time.Second, func() { s.vouch(true, true, 7) })
+		got, _ := s.awaitVote(silence(4*time.Second, 0))
+		if got != closeVote || s.hasSubmitted(ledger.Absent{Round: number, Servers: 1 << 6}) {
+			s.T.Errorf("it has named the seventh, or voted %#v", got)
+		}
+	})
+}
+
 // Beside a server that is down, two liars can leave a server's holdings out of every block.
 func TestAServerVotesOnlyOnceItsHoldingsAreInTheLog(t *testing.T) {
 	withServer(t, "", func(s *testServer) {

@@ -13,13 +13,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"text/tabwriter"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -29,6 +29,9 @@ import (
 const (
 	minAgreeing    = federation.Faulty + 1
 	requestTimeout = 25 * time.Second // a server hangs up on a newsroom soon after
+	// maxRedials is how often a server that has hung up is dialled again. All of them do so at a change of era.
+	maxRedials  = 5
+	redialDelay = time.Second
 )
 
 var (
@@ -64,20 +67,13 @@ func requestAll[T any](
 	defer cancel()
 	var mu sync.Mutex
 	var requests sync.WaitGroup
-	var otherVersions atomic.Int32
 	failures := map[error]int{}
 	for _, card := range c.fed.Servers {
 		requests.Go(func() {
-			conn, err := wire.Dial(ctx, new(net.Dialer).DialContext, card.ClientAddress, c.key, card.Identity)
-			if errors.Is(err, wire.ErrOtherVersion) {
-				otherVersions.Add(1)
+			result, err := requestOne(ctx, c.key, card, exchange)
+			for n := 0; n < maxRedials && (err == errNoAgreement || n > 0 && err == errUnreachable) && wait.Sleep(ctx, redialDelay); n++ {
+				result, err = requestOne(ctx, c.key, card, exchange)
 			}
-			if err != nil {
-				return
-			}
-			defer conn.Close()
-			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			result, err := exchange(conn)
 			mu.Lock()
 			defer mu.Unlock()
 			failures[err]++
@@ -92,7 +88,7 @@ func requestAll[T any](
 			return nil, refusal
 		}
 	}
-	if len(results) < minAgreeing && otherVersions.Load() >= minAgreeing {
+	if len(results) < minAgreeing && failures[errOtherVersion] >= minAgreeing {
 		return nil, errOtherVersion
 	}
 	if len(results) < minAgreeing {
@@ -100,6 +96,23 @@ func requestAll[T any](
 	}
 	return results, nil
 }
+
+// requestOne runs exchange with one server.
+func requestOne[T any](
+	ctx context.Context, key ed25519.PrivateKey, card federation.ServerCard, exchange func(wire.Conn) (T, error),
+) (result T, err error) {
+	conn, err := wire.Dial(ctx, new(net.Dialer).DialContext, card.ClientAddress, key, card.Identity)
+	if errors.Is(err, wire.ErrOtherVersion) {
+		return result, errOtherVersion
+	} else if err != nil {
+		return result, errUnreachable
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	return exchange(conn)
+}
+
+var errUnreachable = errors.New("the server cannot be reached")
 
 var errOtherVersion = errors.New("some servers run another version of Lanternwall than this program: ask the operators which version to use")
 

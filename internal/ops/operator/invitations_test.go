@@ -1,10 +1,14 @@
 package operator
 
 import (
+	"crypto/ed25519"
+	"net"
 	"slices"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -19,5 +23,39 @@ func TestTwoLiarsCannotMisleadANewsroom(t *testing.T) {
 		if got, err := agreedStates(few); err == nil {
 			t.Errorf("it believes %+v", got)
 		}
+	}
+}
+
+// Servers hang up at a change of era, are away for a moment, and forget what they were asked.
+func TestANewsroomsRequestOutlastsServersThatHangUp(t *testing.T) {
+	t.Parallel()
+	fed := federationtest.New(federationtest.Options{})
+	for n := 1; n <= federation.Size; n++ {
+		l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+		defer l.Close()
+		fed = fed.Moved(n, federationtest.Addresses{Client: l.Addr().String()})
+		acceptor := must.Get(wire.NewAcceptor(fed.Key(n).Identity, func(ed25519.PublicKey) bool { return true }))
+		go func() {
+			for try := 1; ; try++ {
+				raw, err := l.Accept()
+				if err != nil {
+					return
+				}
+				if try != 2 {
+					if conn, _, err := acceptor.Accept(t.Context(), raw); err == nil {
+						if conn.Receive(wire.MaxControlMessage); try > 2 {
+							conn.Send(&wire.Done{})
+						}
+					}
+				}
+				raw.Close()
+			}
+		}()
+	}
+	exchange := func(conn wire.Conn) (*wire.Done, error) {
+		return request[*wire.Done](conn, &wire.WantInvitationStates{First: 1})
+	}
+	if _, err := requestAll(t.Context(), &NewsroomClient{fed: fed.Federation, key: fed.NewsroomKey}, exchange); err != nil {
+		t.Error(err)
 	}
 }

@@ -84,6 +84,14 @@ func (r *Replica) Snapshot() (snapshot []byte) {
 	return snapshot
 }
 
+// Contradicts is order.Config.Contradicts. It leaves a snapshot that does not parse to [Replica.Restore].
+func (r *Replica) Contradicts(snapshot []byte) (contradicts bool) {
+	if later, err := ledger.Restore(r.fed, snapshot); err == nil {
+		r.View(func(l *ledger.Ledger) { contradicts = !later.Continues(l) })
+	}
+	return contradicts
+}
+
 // Restore implements [order.App].
 func (r *Replica) Restore(snapshot []byte) error {
 	restored, err := ledger.Restore(r.fed, snapshot)

@@ -129,7 +129,8 @@ function showPosts() {
     } else if (post.text && (post.hold || step !== "kept") || ended) {
       const cancelled = post.copied ? "step.cancelledhere" : post.earlier ? "step.cancelledearlier" : "step.cancelled";
       const name = step === "cancelled" ? cancelled : `step.${step}`;
-      setText($(".step", item), post.hold ? say(`hold.${post.hold}`, number(figure)) : say(name));
+      const hold = post.hold === "erasing" && post.earlier ? "hold.erasingearlier" : `hold.${post.hold}`;
+      setText($(".step", item), post.hold ? say(hold, number(figure)) : say(name));
     }
     setText($(".cancel", item), say(post.late ? "mine.once" : "mine.cancel"));
     $(".cancel", item).hidden = stopped || !post.text || ["cancelling", "erasing", "late"].includes(post.hold);

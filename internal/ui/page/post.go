@@ -228,13 +228,15 @@ func (c *apiClient) watch(
 				if step == client.Cancelled && p.Copied {
 					progress("another copy of this folder may have published it, or may still do so")
 				} else if step == client.Cancelled && p.Earlier {
-					progress("this client will not publish it; if its folder was restored from a backup or copied, another copy may have done so")
+					progress("if this folder was restored from a backup or copied, another copy may have published it")
 				}
 				if step == client.Published || step == client.Cancelled {
 					return step, nil
 				}
 			}
-			if p.Hold != hold && p.Hold != "" {
+			if p.Hold != hold && p.Hold == view.Erasing && p.Earlier {
+				progress("it will not be published from here: leave the client running until it has erased the text")
+			} else if p.Hold != hold && p.Hold != "" {
 				progress(holdTexts[p.Hold])
 			}
 			if hold = p.Hold; hold.Kept() {
