@@ -26,8 +26,8 @@ const (
 	lastCopyTimeout = 10 * time.Second
 	// redialDelay comes before a joining client follows a move, since a liar can move without end.
 	redialDelay = time.Second
-	// maxRedials is how often a server that has hung up is dialled again. All of them do so at a change of era.
-	maxRedials = 5
+	// lastJoinPause comes before the third and last attempt to join.
+	lastJoinPause = 2 * time.Second
 )
 
 // ErrProxy is returned by [Join] when not even the proxy can be reached.
@@ -55,11 +55,17 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 			return err
 		}
 	}
-	err = join(ctx, cfg, inv, id, dial, lastCopyTimeout)
-	if errors.Is(err, errLastCopy) {
-		err = join(ctx, cfg, inv, id, dial, fetchTimeout)
+	// At a change of era all servers hang up, and close their ports for a moment.
+	for began, pause := time.Now(), time.Second; ; pause *= 2 {
+		err = join(ctx, cfg, inv, id, dial, lastCopyTimeout)
+		if errors.Is(err, errLastCopy) {
+			err = join(ctx, cfg, inv, id, dial, fetchTimeout)
+		}
+		unanswered := err == errTooFew || err == ErrUnreachable
+		if !unanswered || pause > lastJoinPause || time.Since(began) >= fetchTimeout || !wait.Sleep(ctx, pause) {
+			return err
+		}
 	}
-	return err
 }
 
 // errLastCopy means that join gave up on one copy of the file, which may have had newer addresses.
@@ -242,9 +248,6 @@ type enrolResult struct {
 
 var errTooFew = errors.New("too few servers answered to finish joining: run the same command again later; the invitation is not lost")
 
-// errHungUp is the result of a server that was reached, and gave no answer.
-var errHungUp = errors.New("the server hung up")
-
 // enrol asks every server to enrol the client, and returns what three servers agree on. A slow
 // server never delays acting on another server's Moved or Era message. A server that has moved is
 // asked again at its new address, and proof of a later era ends the try.
@@ -256,13 +259,11 @@ func (c *Client) enrol(ctx context.Context) (uint32, error) {
 
 	type answer struct {
 		server int
-		try    context.Context
 		enrolResult
 	}
 	var servers [federation.Size]struct {
 		address string // that was last dialled
 		hangUp  context.CancelFunc
-		redials int
 	}
 	answers, pending := make(chan answer), 0
 	results := make(map[int]enrolResult) // by server, so that none counts twice
@@ -290,7 +291,7 @@ func (c *Client) enrol(ctx context.Context) (uint32, error) {
 					result = c.enrolAt(try, i+1)
 				}
 				select {
-				case answers <- answer{i + 1, try, result}:
+				case answers <- answer{i + 1, result}:
 				case <-ctx.Done():
 				}
 			})
@@ -303,11 +304,7 @@ func (c *Client) enrol(ctx context.Context) (uint32, error) {
 			return 0, failure()
 		case a := <-answers:
 			pending--
-			if a.err == ErrUnreachable || a.err == errHungUp {
-				s := &servers[a.server-1]
-				if a.try.Err() == nil && (a.err == errHungUp || s.redials > 0) && s.redials < maxRedials {
-					s.address, s.redials = "", s.redials+1
-				}
+			if a.err == ErrUnreachable {
 				continue
 			}
 			results[a.server] = a.enrolResult
@@ -357,5 +354,5 @@ func (c *Client) enrolAt(ctx context.Context, server int) enrolResult {
 			}
 		}
 	}
-	return enrolResult{err: errHungUp}
+	return enrolResult{err: ErrUnreachable}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -135,6 +136,7 @@ func TestJoinBlamesTheProxyOnlyIfItCannotBeReached(t *testing.T) {
 
 // Servers hang up at a change of era, close their ports for a moment, and forget what they were asked.
 func TestJoinOutlastsServersThatHangUp(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	fed := publishing(t, func(fed *federationtest.Federation, _ int) []byte { return fed.Marshal() })
 	var dials [1 + federation.Size]atomic.Int32

@@ -20,7 +20,20 @@ Nothing that was kept of the run shows that this is what happened.
 - Both tests ran three times each, at the lowest priority, on two cores that other drills and busy loops also used. Each server was also asked for its status without a break, about 60,000 times in all.
   All six runs passed. The only errors came from servers that the tests had just killed. The slowest answer took 2 s, and answers grew slower with the load.
 - The status and the vote were read for a panic while a round is being voided. None was found. No handler's request was dropped in those runs.
-- The review guessed that the machine's ports were used up. That was not tried.
+- The review guessed that the machine's ports were used up. That gives the same sentence, as the next section shows.
+
+## Without free ports
+
+Both tests were run once in each of three network namespaces, with the code of b1f8cdc and of 1f161f6.
+
+| the ports for outgoing connections | b1f8cdc | 1f161f6 |
+| --- | --- | --- |
+| 400, and another process binds all the free ones for 0.3 s in each second | both pass | both pass |
+| 40 | cut off after 190 s, without that sentence | the same |
+| none at all, for 0.3 s in every 2 s | `TestALostSeed` fails at `vote void`, with that very sentence. The other passes | both fail, at `vote void` and at `status`. The sentence now has "cannot assign requested address" |
+
+So the guess explains the sentence, and the server need not have been at fault. It does not show that the review's machine had no ports. A port that is in use can still be shared by a connection to another address, so it takes a great deal to use them all up.
+A command still fails if it cannot open its first connection, and can be run again.
 
 ## Fix
 

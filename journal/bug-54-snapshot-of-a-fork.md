@@ -30,15 +30,21 @@ That needs no pause and no clock. Two liars are one too few to stop anybody.
 
 A ledger is given up only if three peers that offer the snapshot have its last block in their trails. Otherwise it is first saved in `data/log/aside`, and the operator is warned.
 
-Such a server still goes on, unless a landmark or a co-signed round contradicts it. Its peers then hold nothing about that height, so an honest absence looks the same.
+## When no trail is left either
+
+The server then compares the snapshot with its own ledger. No block takes away a member, a ban, a cancellation, a newsroom's version, a member's last admission or a closed round.
+If the snapshot lacks one of those, the server stops and erases nothing. Three servers vouch for a snapshot, so two liars cannot bring that about.
+
+That finds a second history which has lost something that lasts. It misses one that has lost only what later blocks could have replaced, such as an admission of a member who has been admitted again since.
+Nothing that the peers hold then tells it from an honest absence. They have no block, header or trail of that height, and the ledger is one that honest blocks could have made.
 To stop there would keep out every server that was away while the others were rebuilt, and two silent liars would make that likelier.
-That is the known issue `forgotten-fork`, and `TestNoSecondHistoryIsFollowedWhenNobodyRemembersTheFirst` is marked. The saved ledger [outlasts a change of era](bug-196-erased-aside.md).
+What is left is the known issue `forgotten-fork`, and `TestNoSecondHistoryIsFollowedWhenNobodyRemembersTheFirst` is marked. The saved ledger [outlasts a change of era](bug-196-erased-aside.md).
 
 Co-signed rounds alone were not enough. They say nothing of members who enrolled, or posts that were admitted, since the last one.
 
 ## Cost
 
-One more round trip before a snapshot, and up to three seconds if a peer is silent. A file of at most about 300 KB, which is written after each pause.
+A snapshot that too few trails lead to is parsed twice. One more round trip before a snapshot, and up to three seconds if a peer is silent. A file of at most about 300 KB, which is written after each pause.
 The trail takes 12 bytes a block, up to 101 MB, and one more sync for each snapshot. The time was not measured.
 A program without the new request gives no answer, so a server that has blocks takes no snapshot from it, and says that it cannot catch up.
 
@@ -47,3 +53,5 @@ A program without the new request gives no answer, so a server that has blocks t
 `TestNoSnapshotOfASecondHistoryIsTaken` has forks at the last block and earlier, with the next block stored and pruned. It also has servers that only lag, which must catch up.
 `TestTwoLiarsForgeNoLandmark` and `TestASnapshotComesOnlyFromAPeerThatCompared` have the liars.
 `TestNoSnapshotOfASecondHistoryIsTakenOnceItsLandmarkIsGone` was the marked test. `internal/order/trail_test.go` has false trails, damaged ones, and the ledger that is set aside.
+`TestASnapshotThatContradictsTheLedgerIsNotTaken` fails without the comparison of ledgers. `TestALedgerThatHasLostSomethingIsOfAnotherHistory` has each of its rules.
+The ledger's tests also require that no block makes a ledger look like another history's. No real servers have played this case.

@@ -108,14 +108,15 @@ The last three rows are from reading, and describe 1f161f6.
 - A retried write of a client's losing header could land after that of the admitted one. That was [bug 141](bug-141-two-headers.md).
 - Over 8,192 hostile members at one entry can overflow its queue to an honest peer. That is [bug 143](bug-143-entry-burst.md), which is open.
 - A fallen crowd halved a factored table, so an overfull round could follow. That was mended with [bug 34](bug-34-overfill.md).
-- A post's ID has 64 bits. Someone with a seized key, who has seen one text in a voided round and again in the bulletin, could prove authorship in about 2⁶⁴ hashes.
+- A post's ID has 64 bits. Someone with a seized key, who has seen one text in a voided round and again in the bulletin, could prove authorship in about 2⁶⁴ hashes. That is [bug 226](bug-226-seized-key.md), which is open.
 - Excluded members could get honest readers disconnected. That was [bug 142](bug-142-lapsed-budget.md).
 
-These came from reading the later fixes, and were not tried:
+These came from reading the later fixes:
 
-- An upgrade between a thin round's Audited and its verdict could make servers apply different rules on its crowd.
-- At a period of 20 s, a pause of the log of 4 s and a clock that is 1 s wrong might get an honest server named absent.
-- The wait of [bug 135](bug-135-early-close.md) counts only Holdings that were sent before the deadline.
-- With a lost index and a `federation.toml` from an earlier era, a start would overwrite the archive's later rounds.
-- At a change of era, `join` and `newsroom cancel` can fail with "too few servers", and must be run again.
-- A client whose folder was restored says that a cancelled post will never be published, until it has reached the servers.
+- An upgrade between a thin round's Audited and its verdict could split the votes. That was [bug 223](bug-223-split-votes-at-an-upgrade.md).
+- A pause of the log of 4 s and a clock that is 1 s slow could get an honest server named absent. That was [bug 224](bug-224-slow-clock-named-absent.md).
+- The wait of [bug 135](bug-135-early-close.md) counts only Holdings that were sent before the deadline. True by reading, and no bug: Holdings go out every 100 ms, after one write.
+  Only an upload from that last moment is missed, as if it had come late. A server whose disk takes seconds for the write is a third faulty one. No test was written.
+- A lost index and a `federation.toml` from an earlier era cost the archive's later rounds. That was [bug 220](bug-220-archive-of-a-later-era.md).
+- At a change of era, `join` and `newsroom cancel` could fail. That was [bug 222](bug-222-requests-at-a-change-of-era.md).
+- A restored folder said that a cancelled post will never be published. That was [bug 221](bug-221-cancel-in-a-restored-folder.md).

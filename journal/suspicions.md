@@ -53,7 +53,7 @@ The review of b1f8cdc suspected these by reading, and had no test for them.
 - A second history's snapshot overwrites the true ledger. That is [bug 54](bug-54-snapshot-of-a-fork.md), which lists what it cannot find.
 - Four empty disks wait for ever if one holder is down, and say `disk-failing`. [Bug 33](bug-33-two-disks.md) lets one disk restore the rest, and [bug 45](bug-45-false-status.md) mended the word. They still wait for three sound servers or all seven, which is meant.
 - `recordHoldings` ignores numbers above the count of members. True, and no bug: the entry then forwards a submission that the peer already has.
-- The drill's operator of a seat never votes again if its founder was killed for good. Still true, and not mended. It is in the drill alone, where it can only cost a vote.
+- The drill's operator of a seat never votes again if its founder was killed for good. It was true, in the drill alone. That operator now votes at the newcomer once it has the seat: see `TestASeatsOperatorVotesAtTheNewcomerOnceThatIsSeated`.
 - `machines-rolled-back` needs less than three whole machines. A tester suspected it. It was true: one is enough. The README and [bug 2](bug-02-second-history.md) now say so, and it is still open.
 
 ## Restarts
@@ -74,7 +74,7 @@ The review of b1f8cdc suspected these by reading, and had no test for them.
 - A given-up round hides how thin its crowd was. Since bug 11 its tags are not opened, so it shows nothing of that crowd.
 - Colluders can use up the forwards of all five honest entries, and a restarted peer allows only 64. [Bug 18](bug-18-forward-budget.md) covered both. The queue of 15,000 is [bug 143](bug-143-entry-burst.md).
 - Liars can demote the honest servers again after each miss. [Bug 19](bug-19-herding.md) covered it.
-- Liars beside a third server can admit a crowd that grows slowly, and so narrow down an old post. Still true in part, and not shown by a test. [Bug 27](bug-27-thin-round.md) refuses a fallen crowd, but only three times in 21 rounds. The threat model states that limit.
+- Liars beside a third server can admit a crowd that grows slowly, and so narrow down an old post. True, and is [bug 225](bug-225-growing-crowd.md), which is open.
 
 ## Load
 

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"text/tabwriter"
 	"time"
 
@@ -29,9 +30,7 @@ import (
 const (
 	minAgreeing    = federation.Faulty + 1
 	requestTimeout = 25 * time.Second // a server hangs up on a newsroom soon after
-	// maxRedials is how often a server that has hung up is dialled again. All of them do so at a change of era.
-	maxRedials  = 5
-	redialDelay = time.Second
+	lastPause      = 2 * time.Second  // before the third and last attempt at a request
 )
 
 var (
@@ -65,15 +64,34 @@ func requestAll[T any](
 ) (results []T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	// At a change of era all servers hang up, and close their ports for a moment.
+	for pause := time.Second; ; pause *= 2 {
+		results, err = requestAllOnce(ctx, c, exchange)
+		if err != errNoAgreement || pause > lastPause || !wait.Sleep(ctx, pause) {
+			return results, err
+		}
+	}
+}
+
+func requestAllOnce[T any](
+	ctx context.Context, c *NewsroomClient, exchange func(wire.Conn) (T, error),
+) (results []T, err error) {
 	var mu sync.Mutex
 	var requests sync.WaitGroup
+	var otherVersions atomic.Int32
 	failures := map[error]int{}
 	for _, card := range c.fed.Servers {
 		requests.Go(func() {
-			result, err := requestOne(ctx, c.key, card, exchange)
-			for n := 0; n < maxRedials && (err == errNoAgreement || n > 0 && err == errUnreachable) && wait.Sleep(ctx, redialDelay); n++ {
-				result, err = requestOne(ctx, c.key, card, exchange)
+			conn, err := wire.Dial(ctx, new(net.Dialer).DialContext, card.ClientAddress, c.key, card.Identity)
+			if errors.Is(err, wire.ErrOtherVersion) {
+				otherVersions.Add(1)
 			}
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			result, err := exchange(conn)
 			mu.Lock()
 			defer mu.Unlock()
 			failures[err]++
@@ -88,7 +106,7 @@ func requestAll[T any](
 			return nil, refusal
 		}
 	}
-	if len(results) < minAgreeing && failures[errOtherVersion] >= minAgreeing {
+	if len(results) < minAgreeing && otherVersions.Load() >= minAgreeing {
 		return nil, errOtherVersion
 	}
 	if len(results) < minAgreeing {
@@ -96,23 +114,6 @@ func requestAll[T any](
 	}
 	return results, nil
 }
-
-// requestOne runs exchange with one server.
-func requestOne[T any](
-	ctx context.Context, key ed25519.PrivateKey, card federation.ServerCard, exchange func(wire.Conn) (T, error),
-) (result T, err error) {
-	conn, err := wire.Dial(ctx, new(net.Dialer).DialContext, card.ClientAddress, key, card.Identity)
-	if errors.Is(err, wire.ErrOtherVersion) {
-		return result, errOtherVersion
-	} else if err != nil {
-		return result, errUnreachable
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	return exchange(conn)
-}
-
-var errUnreachable = errors.New("the server cannot be reached")
 
 var errOtherVersion = errors.New("some servers run another version of Lanternwall than this program: ask the operators which version to use")
 

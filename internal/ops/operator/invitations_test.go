@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -28,6 +29,7 @@ func TestTwoLiarsCannotMisleadANewsroom(t *testing.T) {
 
 // Servers hang up at a change of era, are away for a moment, and forget what they were asked.
 func TestANewsroomsRequestOutlastsServersThatHangUp(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	fed := federationtest.New(federationtest.Options{})
 	for n := 1; n <= federation.Size; n++ {
