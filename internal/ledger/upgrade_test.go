@@ -111,3 +111,15 @@ func TestTheNextEraIsUpgradedToo(t *testing.T) {
 		t.Error("the next era begins with the old rule")
 	}
 }
+
+func TestVotesAgainstAVerdict(t *testing.T) {
+	w := openedLedger(t, federationtest.Options{}, 3)
+	tooFew := VerdictVote{2, record.Verdict{Outcome: record.TooFew}}
+	open := w.VotesAgainst(tooFew)
+	w.submit(Close{2}, five...)
+	w.submit(VerdictVote{2, published}, 1, 2, 3)
+	w.submit(tooFew, 4)
+	if closed := w.VotesAgainst(tooFew); open != 0 || closed != 3 {
+		t.Errorf("%d before the close, and %d after", open, closed)
+	}
+}
