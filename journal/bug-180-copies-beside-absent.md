@@ -29,7 +29,7 @@ These were considered, and not built:
 
 - Both headers are still admitted. That stays open as [bug 197](bug-197-copies-beside-absent.md).
 - A member can have a round given up, if three servers are faulty in two rounds together. One liar is enough, if one server is absent in the first round and another in the second.
-- A server that restarts after the round before is published has no such memory. If three honest servers do so as well, the post can still be repeated.
+- A server that restarts after the round before is published has no such memory. If three honest servers did so as well, the post could still be repeated. That was [bug 210](bug-210-forgotten-admissions.md).
 
 ## Test
 

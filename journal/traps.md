@@ -277,3 +277,4 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | An operator voids posts that its server has | `TestTrapAServerThatHasTheTextsDoesNotVoteToVoid` in internal/server | the refusal | the vote was cast |
 | A second history's snapshot replaces a true ledger | `TestNoSnapshotOfASecondHistoryIsTakenOnceItsLandmarkIsGone` and `TestALedgerThatNobodyRemembersIsSetAside` in internal/order | the count of trails; separately, setting aside | the server went on; its ledger was gone |
 | Two copies of a folder take turns | `TestTrapTwoCopiesOfAFolderAreNotHeldInTurn` in internal/round | each of the three comparisons | the other copy's header was held |
+| Auditors restart, and forget the other copy's admission | `TestARestartDoesNotLetTwoLiarsRepeatACopysPost` in internal/simulation | the file `before` | the post was published twice |

@@ -59,6 +59,9 @@ var defences = []defence{
 	{"simulation/absent", []edit{
 		{"internal/ledger/absent.go", "if namers > federation.Faulty {", "if namers > 0 {"},
 	}, schedules, "invariant 4: |progress: "},
+	{"simulation/admissions", []edit{
+		{"internal/round/witness.go", "if err = r.saveAdmissions(); err != nil {", "if r.Spawn(func() { r.saveAdmissions() }); false {"},
+	}, schedules, "voting: .* before its admissions are on disk"},
 	{"simulation/early-check", []edit{
 		{"internal/factored/reveal.go", "fact + ledger.Fact(k-tally.FirstCheck)", "fact"},
 	}, schedules, "with [56] hashes in its log"},

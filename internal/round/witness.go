@@ -64,9 +64,11 @@ const auditFile = "audit"
 // restart. So the result is empty if they can work it out again from the seeds.
 func (r *Round) SubmitAudit(result []byte) (err error) {
 	held, _ := r.Lookup(slices.Concat(r.Buckets...))
-	// Liars beside absent servers can get a header in that no honest holder has compared with the round
-	// before. It could repeat a post, so the round is left to be given up, unless five others audit it.
-	for slices.ContainsFunc(held, r.contradictsRoundBefore) && r.Sleep(r.Unaudited, r.Federation.Period) {
+	// The round could repeat a post, so it is left to be given up, unless five others audit it.
+	for copied := r.includesCopy(held); copied && r.Sleep(r.Unaudited, r.Federation.Period); {
+	}
+	if err = r.saveAdmissions(); err != nil {
+		return err
 	}
 	// A submission that was admitted beside absent servers may be on fewer honest disks than that takes.
 	if err = r.saveHeld(r.Alive, held); err != nil {

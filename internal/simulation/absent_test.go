@@ -41,7 +41,7 @@ func (w *testCluster) forwardOnlyTo(u *upload, servers ...int) {
 
 // Two copies of a folder have the same post waiting. One sends it in round 4, and the other in round 5.
 // Both upload at a liar, before round 4 has closed. The liars give each header to two honest servers, and to server 5.
-func playTwoCopiesBesideLiars(t *testing.T, thirdIsDown bool) {
+func playTwoCopiesBesideLiars(t *testing.T, thirdIsDown bool, atClose func(*testCluster)) {
 	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
 		if thirdIsDown {
 			w.servers[4].gone = true
@@ -61,6 +61,7 @@ func playTwoCopiesBesideLiars(t *testing.T, thirdIsDown bool) {
 			liar.run.submitUnchecked(ledger.Absent{Round: 5, Servers: 1 << 4})
 		}
 		w.await("round 5 has closed", func() bool { return !w.rounds[5].Closed.IsZero() })
+		atClose(w)
 		w.runUntil(w.now.Add(period / 10))
 		w.forwardOnlyTo(second, 6, 7) // the simulation's liars hold it only once it is admitted
 		v := w.awaitRound(5)
@@ -73,12 +74,53 @@ func playTwoCopiesBesideLiars(t *testing.T, thirdIsDown bool) {
 
 func TestTwoLiarsCannotRepeatACopysPost(t *testing.T) {
 	slowtest.Mark(t)
-	playTwoCopiesBesideLiars(t, false)
+	playTwoCopiesBesideLiars(t, false, func(*testCluster) {})
 }
 
 func TestTwoLiarsBesideAServerThatIsDownCannotRepeatACopysPost(t *testing.T) {
 	slowtest.Mark(t)
-	playTwoCopiesBesideLiars(t, true)
+	playTwoCopiesBesideLiars(t, true, func(*testCluster) {})
+}
+
+func TestARestartDoesNotLetTwoLiarsRepeatACopysPost(t *testing.T) {
+	slowtest.Mark(t)
+	playTwoCopiesBesideLiars(t, true, func(w *testCluster) {
+		w.require(len(w.bulletin) > 4, "the script has not got round 4 published")
+		for _, s := range w.servers { // the simulation's liars too, or their honest code would remember
+			s.crash(0)
+		}
+	})
+}
+
+// Only server 7 lies. Server 5 is away at the end of round 4, and server 1 at the end of round 5.
+// So each round has two faulty servers, and the two sets of holders share only the liar.
+func TestOneLiarBesideAbsenteesInTurnCannotRepeatACopysPost(t *testing.T) {
+	slowtest.Mark(t)
+	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+		member, post := w.takeOver(0), record.Post{Text: "sent by both copies"}
+		common := submission.NameOf(w.sent(member, 3).member.Header)
+		first := w.forgeSound(&upload{client: member, post: post, counts: true, previous: common}, 4)
+		second := w.forgeSound(&upload{client: member, post: post, counts: true, previous: common}, 5)
+		w.runUntil(w.rounds[4].Terms.Deadline.Add(-period / 2))
+		w.forwardOnlyTo(first, 1, 2, 3, 7)
+		w.forwardOnlyTo(second, 4, 5, 6)
+		liar := w.servers[6]
+		liar.excused = w.now.Add(10 * period) // it claims what it does not hold
+		liar.run.submitUnchecked(ledger.Holdings{Round: 5, Submissions: []receipt.SubmissionID{second.member}})
+		for i, away := range []int{5, 1} {
+			w.runUntil(w.rounds[4+i].Terms.Deadline.Add(-period / 3))
+			w.servers[away-1].crash(0)
+		}
+		w.await("round 5 has closed", func() bool { return !w.rounds[5].Closed.IsZero() })
+		w.require(admits(w.rounds[4], first.member) && admits(w.rounds[5], second.member), "the script has not got both admitted")
+		for _, s := range w.servers {
+			s.crash(0)
+		}
+		w.awaitRound(5)
+		isPost := func(p record.Post) bool { return p.Text == post.Text }
+		w.require(slices.ContainsFunc(w.bulletin[4].Posts, isPost), "the script has not got the post into round 4")
+		w.require(!slices.ContainsFunc(w.bulletin[5].Posts, isPost), "the post is in rounds 4 and 5")
+	})
 }
 
 // All seven servers are up, and vouch. One push from server 1 to server 5 has gone unacknowledged.
