@@ -42,7 +42,7 @@ These were considered, and not built:
 - If a server falls silent after its first Vouch, and some upload is not admitted, the close waits for half a period. One liar and one member can cause that in every round.
 - A client that is admitted at the close gets its receipt after the deadline, or not at all. It then settles the round by the digests.
 - Two liars and a member can have a round given up, if an honest server is named as absent. They could already abort such a round by not vouching, with two exceptions.
-  An honest server whose first Vouch is a quarter of a period late is now named, where three quarters were allowed. So is one to which [a single forward was lost](bug-181-one-lost-push.md).
+  An honest server whose first Vouch is a quarter of a period late is now named, where three quarters were allowed. So is one to which [a forward was lost twice](bug-211-broken-link.md).
 - Two liars beside an absent server could repeat the post of a copied folder. That is [bug 180](bug-180-copies-beside-absent.md).
 
 ## What is left

@@ -1,6 +1,6 @@
-# One lost forward lets two liars and a member have a round given up
+# One lost forward let two liars and a member have a round given up
 
-A tester of [bug 129](bug-129-censored-crowd.md)'s fix, which caused it, showed it in the simulation. It was not shown with real servers. **It is open.**
+A tester of [bug 129](bug-129-censored-crowd.md)'s fix, which caused it, showed it in the simulation. A link that stays broken still does it: that is [bug 211](bug-211-broken-link.md).
 
 ## How it showed
 
@@ -10,17 +10,31 @@ Server 1 and the liars named server 5 as absent, so the submission was admitted.
 ## Cause
 
 A server names each peer to which it has lost a forward in the round's time, even one that has vouched. The two liars make that three names.
-Before, it took an honest server that did not vouch to let them abort a round. Now a connection that breaks under one batch is enough, or a restart in the round's first quarter.
+No forward was ever sent again. So a connection that broke under one batch was enough.
 
-No way was found for liars and a few members to cause the loss. Over 8,192 members can, but that aborted the round before too.
+## Fix
 
-## What was considered
+A batch that fails is sent once more, on a new connection. The sender tries to connect for 5 s. Once the peer has acknowledged the batch, nothing is lost, and the peer is not named.
 
-Nothing was built.
+Censors gain nothing, because the peer then has every forward that it would have had without the break. Two rules keep that true:
 
-- Name no server that has vouched to the end. That ends this bug. But censors beside a server that misses forwards could then thin every round, without having to win [a race](bug-145-unaware-server.md). A thin round is worse than one that is not opened.
-- Ask for more than three names. Censors name nobody, and only three of the five voters need be honest. The ledger cannot tell three honest names from one and two false ones.
+- A batch counts as lost from its first failure until it is acknowledged.
+- What is lost at the deadline stays lost for that round. The peer may have voted by the time that it comes.
+
+A stream gives a second try only to its first failure since an acknowledgement. So a peer that is down or hangs up is sent no batch more than twice.
+
+Server 5 could instead fetch what it lacks. That does not help here. Servers 1 and 2 both lack the seed of their own pair, and no other honest server has it.
+
+## Cost
+
+- When a peer goes down, its forwards are kept for 5 s before they are dropped. The limits on its queue are as before.
+- A lying peer can have each of its forwards sent twice.
+- With whole tables, an entry no longer reuses an upload's buffer. It did so after the seventh fragment was cut, so a second try would have cut another client's ciphertext.
+  That is more work for the garbage collector. It was not measured.
 
 ## Test
 
-`TestOneLostPushDoesNotLetLiarsAbortARound` is marked `one-lost-push`. `TestLiarsAndMembersCannotAbortARoundByWhoIsAbsent` has such members and liars with no loss.
+`TestAPushGetsASecondTry` has a connection that breaks, and a peer that restarts. Without the fix both count as lost. `TestAForwardOutlastsABrokenConnection` has real servers, and a client that needs the second try.
+`TestAForwardThatIsMadeGoodAfterTheDeadlineStaysLost`, `TestPushesToAPeerThatStaysDownAreDropped` and `TestAFragmentCanBeCutAgain` have the limits.
+
+The simulation has links of its own, and its script simply declares a push lost. So the first case cannot show this fix. It stays, unchanged but for its name, as the test of bug 211.

@@ -13,7 +13,7 @@ import (
 // A table that fits in its headers embeds [NoAttachments].
 type Attachments interface {
 	// Split checks an upload's body, and returns a function that makes the attachment of each
-	// server's forward, once. Both are called without the lock.
+	// server's forward, as often as that is sent. Both are called without the lock.
 	Split(body []byte) (attachmentFor func(server int) []byte, err error)
 	// KeepAttachment stores this server's attachment, which has passed [Table.Check].
 	KeepAttachment(m receipt.SubmissionID, attachment []byte)

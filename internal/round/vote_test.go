@@ -310,6 +310,31 @@ func TestASlowClockAndAPauseGetNobodyNamedAsAbsent(t *testing.T) {
 	})
 }
 
+// The peer has the forward at its second try, but may have voted without it.
+func TestAForwardThatIsMadeGoodAfterTheDeadlineStaysLost(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		s.log(ledger.Upgrade{}, five...)
+		s.HandleForward(2, s.forward(newSubmission(1, 'a')))
+		s.vouch(true, true, five...)
+		s.Lossy.Store(1)
+		absent := ledger.Absent{Round: number, Servers: 1 << 6}
+		s.Feeds[7] <- &wire.Vouch{Able: true}
+		time.AfterFunc(time.Until(s.round.Terms.Deadline)+time.Second, func() {
+			s.Lossy.Store(0)
+			s.Feeds[7] <- &wire.Vouch{ToTheEnd: true, Able: true}
+		})
+		s.awaitVote(func(time.Duration) bool {
+			if s.hasSubmitted(absent) {
+				s.log(absent, 1)
+			}
+			return false
+		})
+		if !s.hasSubmitted(absent) {
+			s.T.Error("it has not named the peer")
+		}
+	})
+}
+
 // Beside a server that is down, two liars can leave a server's holdings out of every block.
 func TestAServerVotesOnlyOnceItsHoldingsAreInTheLog(t *testing.T) {
 	withServer(t, "", func(s *testServer) {

@@ -92,8 +92,12 @@ func (r *Round) lostUploads() bool {
 	return false
 }
 
-// lostTo returns the peers to which forwards were lost in the round's time.
-func (r *Round) lostTo() []int { return r.Peers.LostTo(r.Federation.Period - r.timeLeft()) }
+// lostTo returns the peers to which forwards were lost in the round's time, and not made good by its deadline.
+func (r *Round) lostTo() []int {
+	peers := slices.Concat(r.lostAtDeadline, r.Peers.LostTo(r.Federation.Period-r.timeLeft()))
+	slices.Sort(peers)
+	return slices.Compact(peers)
+}
 
 // everyoneGotIn reports whether five servers could take uploads for as long as that mattered.
 // The last quarter does not matter if this server was there, and no upload is waiting to be admitted.

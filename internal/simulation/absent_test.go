@@ -123,11 +123,11 @@ func TestOneLiarBesideAbsenteesInTurnCannotRepeatACopysPost(t *testing.T) {
 	})
 }
 
-// All seven servers are up, and vouch. One push from server 1 to server 5 has gone unacknowledged.
+// All seven servers are up, and vouch. A push from server 1 to server 5 is lost, at its second try too.
 // A member deals good packets to two honest servers. The liars hold it, serve no seed, and name every honest server.
-func TestOneLostPushDoesNotLetLiarsAbortARound(t *testing.T) {
+func TestABrokenLinkDoesNotLetLiarsAbortARound(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "one-lost-push")
+	knownbug.Mark(t, "broken-link")
 	playQuiet(t, "", federation.Factored, 10, 2, func(w *testCluster) {
 		w.lostTo = map[int][]int{1: {5}}
 		w.drops = func(from, _ int, m wire.Message) bool { _, isSeeds := m.(*wire.Held); return isSeeds && from >= 6 }

@@ -2,7 +2,6 @@ package whole
 
 import (
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -41,16 +40,13 @@ func newRepairLimits() (limits repairLimits) {
 	return limits
 }
 
-// Split cuts a ciphertext into fragments.
+// Split cuts a ciphertext into fragments. The body is never recycled, because a fragment is cut again
+// if its connection breaks.
 func (w *wholeTable) Split(body []byte) (func(server int) []byte, error) {
 	ciphertext, err := field.Parse(body, w.scheme.Shape.Len())
-	var cuts atomic.Int32
 	return func(server int) []byte {
 		fragment := field.Elements(wire.NewBuffer(field.ElementSize * w.scheme.FragmentLen()))
 		share.Fragment(fragment, ciphertext, server)
-		if cuts.Add(1) == share.Servers { // whoever cuts the seventh is the last to need the body
-			wire.Recycle(body)
-		}
 		return fragment.Bytes()
 	}, err
 }

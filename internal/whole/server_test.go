@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"testing"
@@ -222,4 +223,21 @@ func (s *testServer) reply(from int, request wire.Message) []wire.Message {
 		return nil
 	}
 	return s.replies(from, request)
+}
+
+// A forward is cut again if its connection breaks. By then other uploads have been read.
+func TestAFragmentCanBeCutAgain(t *testing.T) {
+	withServer(t, func(s *testServer) {
+		body := make([]byte, s.older.Layout().Body)
+		body[0] = 1
+		cut := must.Get(s.older.Split(body))
+		first := cut(1)
+		for server := 2; server <= share.Servers; server++ {
+			cut(server)
+		}
+		clear(wire.NewBuffer(len(body)))
+		if !bytes.Equal(cut(1), first) {
+			t.Error("the second fragment is of another upload")
+		}
+	})
 }

@@ -92,10 +92,11 @@ type peerState struct {
 	collecting    chan struct{}   // a semaphore, held by the stream that is taking from the queue
 	diallingLog   chan struct{}   // a semaphore, held while the log's link is being dialled
 
-	inFlight [streams]atomic.Pointer[time.Time] // when each stream's batch began to wait, or nil
+	inFlight     [streams]atomic.Pointer[time.Time] // when each stream's batch began to wait, or nil
+	failingSince [streams]atomic.Pointer[time.Time] // each stream's first failure since its last acknowledgement, or nil
 
 	oldest      atomic.Pointer[time.Time] // nothing in the queue is older than this
-	lastLoss    atomic.Pointer[time.Time] // when a push was last dropped, or went unacknowledged
+	lastLoss    atomic.Pointer[time.Time] // when a push was last dropped for good
 	roundTrip   atomic.Int64              // of the last batch, as a time.Duration
 	unreachable atomic.Bool               // a stream's last attempt to connect failed
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -191,6 +192,63 @@ func TestALostPushIsNoticed(t *testing.T) {
 			t.Error("an earlier loss still counts")
 		}
 	}
+}
+
+// Two liars and a member could have a round given up, if an honest server named a peer for one lost push.
+func TestAPushGetsASecondTry(t *testing.T) {
+	for name, c := range map[string]struct {
+		failedDials, hangUps, sends int32
+		lost                        bool
+	}{
+		"the connection breaks": {hangUps: 1, sends: 2},
+		"the peer restarts":     {failedDials: 2, sends: 1},
+		"it breaks again":       {hangUps: 9, sends: 2, lost: true},
+	} {
+		var dials, sends atomic.Int32
+		var l *Links
+		var started sync.WaitGroup
+		started.Add(1)
+		address, _ := run(t, links(t, 2, ""), "127.0.0.1:0", func(context.Context, int, wire.Message, wire.Conn) error {
+			if started.Wait(); dials.Load() > 1 && l.LostTo(time.Hour) == nil {
+				t.Errorf("%s: the push counts as delivered before it is acknowledged", name)
+			}
+			if sends.Add(1) <= c.hangUps {
+				return net.ErrClosed
+			}
+			return nil
+		})
+		l = links(t, 1, "")
+		started.Done()
+		l.config.Locate = func(int) string {
+			if dials.Add(1) <= c.failedDials {
+				return "127.0.0.1:1"
+			}
+			return address
+		}
+		l.Push(2, func(conn wire.Sender) error { return conn.Send(&wire.Forward{}) })
+		go l.stream(t.Context(), 2, 0)
+		for dials.Load() == 0 || l.peers[1].inFlight[0].Load() != nil {
+			time.Sleep(time.Millisecond)
+		}
+		if lost := l.LostTo(time.Hour) != nil; lost != c.lost || sends.Load() != c.sends {
+			t.Errorf("%s: it was sent %d times, and lost is %v", name, sends.Load(), lost)
+		}
+	}
+}
+
+// Or a server would hoard uploads for a peer that is down.
+func TestPushesToAPeerThatStaysDownAreDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := links(t, 1, "") // so each dial fails
+		go l.stream(t.Context(), 2, 0)
+		for _, patience := range []time.Duration{resendFor + 2*redialDelay, 2 * batchDelay} {
+			l.Push(2, nil)
+			if time.Sleep(patience); l.peers[1].inFlight[0].Load() != nil || l.LostTo(2*redialDelay) == nil {
+				t.Errorf("a push is not dropped after %v", patience)
+			}
+			time.Sleep(time.Second)
+		}
+	})
 }
 
 // Repairs carry seeds, and both ends of a connection keep the keys to all that it

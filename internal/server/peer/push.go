@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -25,12 +26,15 @@ const (
 	batchDelay = 20 * time.Millisecond
 	batchBytes = 3 << 20
 	minBatch   = 16
-	// redialDelay is how long a stream drops its messages after failing to connect.
+	// redialDelay is how long a stream waits, or drops its messages, after failing to connect.
 	redialDelay = 200 * time.Millisecond
+	// resendFor is how long a stream that has just failed keeps its batch, while it cannot connect.
+	resendFor = 5 * time.Second
 )
 
 // A SendFunc makes and sends one message, when it reaches the front of its queue. Making the
-// message that late lets six queues share the memory of what they are to send.
+// message that late lets six queues share the memory of what they are to send. It is called a
+// second time if the peer has not acknowledged the first.
 type SendFunc = func(wire.Sender) error
 
 // A queuedSend is a SendFunc and the time at which it was queued.
@@ -85,10 +89,16 @@ func (l *Links) RoundTrip(to int) time.Duration {
 	return time.Duration(l.peers[to-1].roundTrip.Load())
 }
 
-// LostTo returns the peers to which a push has been lost, or may have been, in the last d.
+// LostTo returns the peers to which a push has been lost, or may have been, in the last d. A push that
+// is being sent again counts until the peer acknowledges it.
 func (l *Links) LostTo(d time.Duration) (peers []int) {
+	recent := func(at *time.Time) bool { return at != nil && time.Since(*at) < d }
 	for i := range l.peers {
-		if at := l.peers[i].lastLoss.Load(); at != nil && time.Since(*at) < d {
+		p, lost := &l.peers[i], false
+		for stream := range streams {
+			lost = lost || recent(p.failingSince[stream].Load())
+		}
+		if lost || recent(p.lastLoss.Load()) {
 			peers = append(peers, i+1)
 		}
 	}
@@ -158,24 +168,41 @@ func (p *peerState) nextBatch(ctx context.Context, stream int) (batch []SendFunc
 	return batch
 }
 
-// stream sends messages to one peer over one connection after another.
+// stream sends messages to one peer over one connection after another. A peer to which a push is lost
+// is named as absent, and two liars can use that. So the batch under which a stream fails gets one
+// more connection. Later batches get no second try until one is acknowledged, so a peer that is down
+// or hangs up costs little.
 func (l *Links) stream(ctx context.Context, to, stream int) {
 	p := &l.peers[to-1]
 	var lastFailure time.Time
+	var batch []SendFunc // not yet acknowledged
 	for ctx.Err() == nil {
-		batch := p.nextBatch(ctx, stream)
+		if batch == nil {
+			batch = p.nextBatch(ctx, stream)
+		} else {
+			wait.Sleep(ctx, redialDelay-time.Since(lastFailure))
+		}
 		if time.Since(lastFailure) < redialDelay {
 			p.noteLoss()
+			batch = nil
 			continue
 		}
 		conn, err := l.dial(ctx, to, wire.PeerProtocol(l.config.Era), 0)
 		p.unreachable.Store(err != nil)
 		if err != nil {
 			lastFailure = time.Now()
-			p.noteLoss()
 		} else {
-			p.drain(ctx, stream, l.config.Wrap(to, conn), conn.Buffered, batch)
-			// A peer that hangs up after each batch must not get a handshake for each.
+			batch = p.drain(ctx, stream, l.config.Wrap(to, conn), conn.Buffered, batch)
+		}
+		switch since := p.failingSince[stream].Load(); {
+		case batch == nil:
+		case since == nil:
+			p.failingSince[stream].Store(new(time.Now()))
+		case err == nil || time.Since(*since) > resendFor:
+			p.noteLoss()
+			batch = nil
+		}
+		if err == nil { // a peer that hangs up after each batch must not get a handshake for each
 			p.redialLimiter.Wait(ctx)
 		}
 	}
@@ -185,7 +212,9 @@ func (l *Links) stream(ctx context.Context, to, stream int) {
 // for the peer to acknowledge each batch. Otherwise seconds of traffic would hide in the sockets'
 // buffers, and Backlog would not see a full link. The function buffered is the
 // [wire.TLSConn.Buffered] of the connection under conn.
-func (p *peerState) drain(ctx context.Context, stream int, conn wire.Conn, buffered func(func() error) error, batch []SendFunc) {
+func (p *peerState) drain(
+	ctx context.Context, stream int, conn wire.Conn, buffered func(func() error) error, batch []SendFunc,
+) (unacknowledged []SendFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -201,25 +230,22 @@ func (p *peerState) drain(ctx context.Context, stream int, conn wire.Conn, buffe
 			}
 		}
 	}()
-	defer func() {
-		if batch != nil { // it was not acknowledged
-			p.noteLoss()
-		}
-	}()
 	for ; batch != nil; batch = p.nextBatch(ctx, stream) {
 		began := time.Now()
 		if buffered(func() error { return sendBatch(conn, batch) }) != nil {
-			return
+			return batch
 		}
 		select {
 		case <-acks:
 			p.roundTrip.Store(int64(time.Since(began)))
+			p.failingSince[stream].Store(nil)
 		case <-time.After(wire.AckTimeout):
-			return
+			return batch
 		case <-ctx.Done():
-			return
+			return batch
 		}
 	}
+	return nil
 }
 
 // sendBatch sends a batch, and then the message that asks the peer to acknowledge it.
