@@ -47,7 +47,7 @@ These were considered, and not built:
 
 ## What is left
 
-The third server's trouble must show: see [bug 145](bug-145-unaware-server.md).
+The third server's trouble must show: see [bug 212](bug-212-unnoticed-loss.md).
 
 ## Test
 

@@ -54,6 +54,28 @@ func (a *admission) absent() (absent serverSet) {
 	return absent
 }
 
+// AwaitsNames reports whether a submission would be owed if more servers seconded from's Absent, and
+// enough of them have yet to speak. A server is not expected to name itself, nor an absent one to name any.
+func (l *Ledger) AwaitsNames(round uint64, from int) bool {
+	r := l.unclosedRound(round)
+	if r == nil {
+		return false
+	}
+	absent, hoped := r.absent(), admission{namedAbsent: r.namedAbsent}
+	for n := 1; n <= federation.Size; n++ {
+		if r.namedAbsent[n-1] == 0 && !(r.closeVotes | absent).has(n) {
+			hoped.namedAbsent[n-1] = r.namedAbsent[from-1] &^ setOf(n)
+		}
+	}
+	mayBeAbsent := hoped.absent()
+	for _, holders := range r.holders {
+		if (holders | mayBeAbsent).quorum() && !(holders | absent).quorum() {
+			return true
+		}
+	}
+	return false
+}
+
 // admitBesideAbsent admits the submissions that lack only the holdings of absent servers, and
 // reports whether none is left out. It admits nothing if more are absent than may be faulty.
 // Otherwise no two headers of a client can both have enough holders.

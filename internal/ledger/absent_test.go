@@ -72,3 +72,33 @@ func TestAnAbsentWithoutEffect(t *testing.T) {
 	}
 	w.refuses(errNoEffect, Absent{2, 2}, 1)
 }
+
+// Server 1 has named server 5.
+func TestWhenNamesAreAwaited(t *testing.T) {
+	for name, c := range map[string]struct {
+		holders, namers, voters []int
+		then                    func(*testLedger)
+		want                    bool
+	}{
+		"two more may name it":       {holders: five[:4], voters: []int{2, 3, 4}, want: true},
+		"one more may name it":       {holders: five[:4], namers: []int{2}, voters: []int{3, 4, 6}, want: true},
+		"three have named it":        {holders: five[:4], namers: []int{2, 3}},
+		"it would admit nobody":      {holders: five[:3]},
+		"only one other is to speak": {holders: five[:4], voters: []int{2, 3, 4, 6}},
+		"the others name another": {holders: []int{1, 2, 3, 7}, then: func(w *testLedger) {
+			w.submit(Absent{2, 0b1000000}, 2, 3, 4)
+		}},
+		"the round has closed": {holders: five[:4], voters: five},
+	} {
+		w := openedLedger(t, whole, 1)
+		w.submit(Upgrade{}, five...)
+		w.submit(Holdings{2, members(1, 1, 0)}, c.holders...)
+		w.submit(Absent{2, 0b10000}, append(c.namers, 1)...)
+		if w.submit(Close{2}, c.voters...); c.then != nil {
+			c.then(w)
+		}
+		if w.AwaitsNames(2, 1) != c.want {
+			t.Errorf("%s: awaited is %v", name, !c.want)
+		}
+	}
+}

@@ -169,13 +169,60 @@ func TestCensorsGainNothingByAServerThatMissesForwards(t *testing.T) {
 // The censors leave two servers' Absents out of their blocks. Server 5 is the fifth to vote.
 func TestAServerThatMissesForwardsDoesNotCloseTheRoundForCensors(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "unaware-server")
 	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
 		w.censorBesideLostForwards()
 		w.keptFromBlocks = func(s ledger.Signed) bool {
 			_, absent := s.Statement.(ledger.Absent)
 			return absent && s.From > 2 && w.now.Before(w.rounds[4].Terms.Deadline.Add(4*time.Second))
 		}
+		w.wantEveryone(8)
+	})
+}
+
+// The censors keep their second Vouch from servers 3 and 4, which so name server 5 half a period later than 1 and 2 do.
+// Server 4's clock is behind too.
+func TestCensorsGainNothingByDelayingTwoNames(t *testing.T) {
+	slowtest.Mark(t)
+	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+		w.censorBesideLostForwards()
+		w.servers[3].skew = -period / 10
+		lost := w.drops
+		w.drops = func(from, to int, m wire.Message) bool {
+			vouch, isVouch := m.(*wire.Vouch)
+			return lost(from, to, m) || isVouch && vouch.ToTheEnd && from == 7 && (to == 3 || to == 4)
+		}
+		w.wantEveryone(8)
+	})
+}
+
+// Server 6 takes no forward from servers 1 and 2, which name it. A member's submission has four holders.
+// Neither liar names anyone, or votes.
+func TestLiarsCannotHoldARoundOpenByWithholdingNames(t *testing.T) {
+	slowtest.Mark(t)
+	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+		w.lostTo = map[int][]int{1: {6}, 2: {6}}
+		w.edits = func(r *serverRun, statement ledger.Statement) (withheld bool) {
+			_, vote := statement.(ledger.Close)
+			return vote && r.number >= 6
+		}
+		u, deadline := w.forgeSound(&upload{client: w.takeOver(0)}, 4), w.rounds[4].Terms.Deadline
+		w.runUntil(deadline.Add(-period / 2))
+		w.forwardOnlyTo(u, 1, 2, 3, 4)
+		w.wantEveryone(7)
+		late := w.rounds[4].Closed.Sub(deadline)
+		w.require(late > period/2, "the script has not made servers 1 and 2 wait")
+		w.require(late < period, "progress: the round closes %v after its deadline", late)
+		w.wantRounds("published 7", "published 7", "published 7")
+	})
+}
+
+// No forward reaches server 5, and no server can tell.
+func TestCensorsGainNothingByLossesThatNobodyNotices(t *testing.T) {
+	slowtest.Mark(t)
+	knownbug.Mark(t, "unnoticed-loss")
+	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+		w.censorBesideLostForwards()
+		w.lostTo = nil
 		w.wantEveryone(8)
 	})
 }
