@@ -1,4 +1,4 @@
-# Draft: five findings in CometBFT v0.40.1
+# Draft: six findings in CometBFT v0.40.1
 
 **This has not been sent.** Findings 3 to 5 can harm live chains. Send it through the private channel in CometBFT's security policy, and
 do so before this repository is made public.
@@ -8,7 +8,7 @@ do so before this repository is made public.
 We embed `consensus.State` and `consensus.Reactor` from v0.40.1, with seven validators of equal power, of which two may be Byzantine.
 Transport, stores and block sync are our own. Timeouts were shorter than your defaults: propose 500 + 200r ms, prevote 100 + 50r,
 precommit 20 + 50r; `peer_query_maj23_sleep_duration` was 500 ms. **We have run none of this against a stock node,** or any other version.
-All five lie in code that we did not change. Only the fifth needs control of the order of messages.
+All six lie in code that we did not change. Only the fifth needs control of the order of messages.
 
 ## 1. Two of seven validators can stop the chain by hiding locks
 
@@ -80,6 +80,13 @@ It then ignores the timeout that ended the wait in the live run.
 **What we did.** We no longer replay. Our `PrivValidator` saves each vote, the locked block and the earlier votes, and we set `RoundState` from them before
 `Start`. Logging the event would be the direct cure. Restoring the lock from the validator's own last precommit would cure the whole class.
 
+## 6. A wall clock that is set back delays the next height
+
+`scheduleRound0` and `handleTxsAvailable` sleep until `StartTime`, which has no monotonic reading. If the clock is set back between the commit and that call, the validator sleeps for the whole step.
+Validators with one source of time can all do so at once.
+
+**What we did.** Our `TimeoutTicker` bounds those two waits.
+
 ## Four requests
 
 - Our only hook between assembling a block and using it is a log message. A real one would help embedders.
@@ -98,5 +105,6 @@ In our repository, each of these fails when the defence named beside it is taken
 | 3 | `TestALockOutlivesARestart` | restoring the lock in `resume.go` |
 | 4 | `TestNonCanonicalBlocks` | `refuseTwin` in `engine.go` |
 | 5 | `TestARestartCannotForkTheLog` | restoring the lock in `resume.go` |
+| 6 | `TestAClockThatIsSetBackDoesNotDelayTheNextHeight` | the bound in `ticker.go` |
 
 The attackers are in [`drill/traitor/obstruct`](../drill/traitor/obstruct/strategies.go).

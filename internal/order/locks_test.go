@@ -276,3 +276,17 @@ func TestEnginePrecommitsAtHalfTime(t *testing.T) {
 		return now.Round == s.round && now.Votes.Precommits(s.round).GetByIndex(s.e.network.validatorIndex) != nil
 	})
 }
+
+// The engine asks for these pauses by the wall clock, which has just been set back an hour.
+func TestAClockThatIsSetBackDoesNotDelayTheNextHeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ticker := newTicker[timeout](nil, func() bool { return false }, nil)
+		for _, step := range []cstypes.RoundStepType{cstypes.RoundStepNewHeight, cstypes.RoundStepNewRound} {
+			began := time.Now()
+			ticker.ScheduleTimeout(timeout{time.Hour, 1, 0, step})
+			if <-ticker.Chan(); time.Since(began) > idleInterval {
+				t.Errorf("%v took %v", step, time.Since(began))
+			}
+		}
+	})
+}
