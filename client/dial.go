@@ -82,7 +82,7 @@ func fetch(ctx context.Context, dial wire.DialFunc, url string) []byte {
 	web := &http.Client{
 		Transport: &http.Transport{
 			DialContext: wire.LimitReads(dial, 2*federation.MaxFile), MaxResponseHeaderBytes: 64 << 10,
-			DisableKeepAlives: true, DisableCompression: true,
+			DisableKeepAlives: true, DisableCompression: true, TLSClientConfig: tunnel.OuterTLS(url),
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
