@@ -71,3 +71,24 @@ func TestAPostThatIsCancelledOfflineStaysOut(t *testing.T) {
 		t.Error("the client was never back in time for that round")
 	}
 }
+
+func TestAPostCountsAsWaitingUntilTheFolderHasLostIt(t *testing.T) {
+	t.Parallel()
+	withPage.simulate(t, period, 1, func(w *testFederation) {
+		w.set(serverBehaviour{dead: true}, everyone...)
+		w.run()
+		id := w.post("second thoughts")
+		time.Sleep(period)
+		w.failWrites("", true, true)
+		w.client.Cancel(id)
+		time.Sleep(3 * period)
+		if queue := w.client.Waiting(); len(queue) != 1 || queue[0].ID != id || !queue[0].Cancelling {
+			t.Errorf("while nothing can be written, the queue is %+v", queue)
+		}
+		w.failWrites("", false, false)
+		time.Sleep(period)
+		if queue := w.client.Waiting(); len(queue) != 0 {
+			t.Errorf("the queue is still %+v", queue)
+		}
+	})
+}

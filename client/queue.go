@@ -153,12 +153,17 @@ type Waiting struct {
 }
 
 // Waiting returns the queue, oldest first. Look at it after [Open]: a post that an earlier run
-// kept has no new event.
+// kept has no new event. Last come cancelled posts that only the folder still has, without their texts.
 func (c *Client) Waiting() (queue []Waiting) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range c.state.Outbox.Posts() {
 		queue = append(queue, Waiting{PostID(p.ID), p.Post().Text, p.Guards(), p.Sent(), p.Cancelling(), p.Kept()})
+	}
+	for _, e := range c.unsaved {
+		if e.Kind == Cancelled {
+			queue = append(queue, Waiting{ID: e.Post, Cancelling: true})
+		}
 	}
 	return queue
 }

@@ -96,7 +96,10 @@ func (c *Client) autosaveLoop(ctx context.Context) {
 // withdraw makes every cancellation final, unless it came after a cut-off that the client knows.
 // It returns the IDs of those posts. The caller holds mu.
 func (c *Client) withdraw(now time.Time) [outbox.Slots]uint64 {
-	return c.state.Outbox.Withdraw(cmp.Or(c.buildCutOff, now.Add(time.Millisecond)), now)
+	// The time left is by the monotonic clock, as in Leaving. By the date, a sleep that the session
+	// has yet to notice would put the cut-off in the past.
+	left := cmp.Or(c.buildCutOff, now.Add(time.Millisecond)).Sub(now)
+	return c.state.Outbox.Withdraw(now.Add(left), now)
 }
 
 // saveChanges writes what has changed since the outbox file was written. A round's

@@ -124,9 +124,9 @@ function showPosts() {
     setText($(".post", item), post.text);
     $(".post", item).hidden = !post.text;
     // A post leaves the queue, or is no longer kept, a moment before its step is known.
-    if (post.late && !["sent", "saved"].includes(step) && ["", "crowd", "newcomer", "offline"].includes(post.hold)) {
+    if (post.late && !["accepted", "sent", "saved"].includes(step) && ["", "crowd", "newcomer", "offline"].includes(post.hold)) {
       setText($(".step", item), say("step.leaving"));
-    } else if (post.text && (post.hold || step !== "kept") || ended) {
+    } else if (post.hold || post.text && step !== "kept" || ended) {
       const cancelled = post.copied ? "step.cancelledhere" : post.earlier ? "step.cancelledearlier" : "step.cancelled";
       const name = step === "cancelled" ? cancelled : `step.${step}`;
       const hold = post.hold === "erasing" && post.earlier ? "hold.erasingearlier" : `hold.${post.hold}`;

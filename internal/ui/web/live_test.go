@@ -64,3 +64,24 @@ func TestAnOpenPageCallsNothingNewestWhileItsServerIsSilent(t *testing.T) {
 		time.Sleep(50 * time.Millisecond) // the browser's own time limit ends this
 	}
 }
+
+func TestAnOpenPageCallsNothingNewestOnAProxysWord(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	ctx, f := browsertest.Open(t), newFixture(t)
+	f.publish("a post")
+	var parked atomic.Bool
+	site := f.handler
+	f.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if parked.Load() {
+			w.Write([]byte("<h1>Back soon</h1>"))
+		} else if r.Method != http.MethodHead {
+			site.ServeHTTP(w, r)
+		}
+	})
+	browsertest.Do(t, ctx, chromedp.Navigate(f.serve()))
+	parked.Store(true)
+	for browsertest.Eval[string](t, ctx, `document.querySelector("#live h1").textContent`) != english.Say("site.error.behind") {
+		time.Sleep(50 * time.Millisecond) // the browser's own time limit ends this
+	}
+}

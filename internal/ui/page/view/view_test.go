@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -236,4 +237,17 @@ func FuzzAnswer(f *testing.F) {
 			t.Errorf("%q", reply)
 		}
 	})
+}
+
+// On a full disk a round takes a post that was never saved, and is then sat out.
+func TestAPostThatIsNotSavedIsNotSaidToGoAgain(t *testing.T) {
+	v := idle(false)
+	id := must.Get(v.client.Post("x"))
+	for _, kind := range []client.Kind{client.Accepted, client.Retry, client.Queued, client.Retry} {
+		v.Apply(client.Event{Kind: kind, Post: id})
+	}
+	_, s := ask[State](t, v, "GET state", "")
+	if steps := s.Posts[0].Steps; !slices.Equal(steps, []client.Kind{client.Accepted, client.Queued, client.Retry}) {
+		t.Errorf("the steps are %v", steps)
+	}
 }

@@ -38,11 +38,10 @@ async function follow() {
       });
       if (!poll.ok) await sleep(2000 + 3000 * Math.random());
       const page = await fetch(location.pathname + location.search, { cache: "no-cache" });
-      vouch(page.ok);
-      if (page.ok) {
-        pending = new DOMParser().parseFromString(await page.text(), "text/html").getElementById("live");
-        show();
-      }
+      const fresh = page.ok && new DOMParser().parseFromString(await page.text(), "text/html").getElementById("live");
+      pending = fresh || pending;
+      vouch(fresh); // only for a whole page, and not one that a proxy has made up
+      show();
     } catch {
       vouch(false);
       await sleep(5000);
