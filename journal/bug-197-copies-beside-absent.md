@@ -29,6 +29,10 @@ Nothing keeps the second header from being admitted. The ledger sees only a head
 - A server that finds that it holds the second header could refuse to close the round. Any member could then abort rounds.
 - The audit could leave the second header out. But its client has a receipt, and only a conviction takes a client out of a round.
 
+## Cost
+
+Nothing was changed for this bug.
+
 ## Test
 
 `TestTwoLiarsGetNoHeadersOfTwoCopiesAdmitted` passes with all servers up. Its case with one down is marked `copies-beside-absent`.

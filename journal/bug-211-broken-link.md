@@ -19,6 +19,10 @@ A second try was built, and mends a single break. More tries would only move the
 - Name no server that has vouched to the end. That ends this bug. But censors beside a server that misses forwards could then thin every round. A thin round is worse than one that is not opened.
 - Ask for more than three names. Censors name nobody, and only three of the five voters need be honest. The ledger cannot tell three honest names from one and two false ones.
 
+## Cost
+
+Nothing was changed for this bug.
+
 ## Test
 
 `TestABrokenLinkDoesNotLetLiarsAbortARound` is marked `broken-link`. `TestLiarsAndMembersCannotAbortARoundByWhoIsAbsent` has such members and liars with no loss.

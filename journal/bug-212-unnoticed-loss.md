@@ -23,6 +23,10 @@ The others see just the same when a member has spoilt its packets for three hone
 - Server 5 could fetch the submission before it is admitted. But a network that drops its forwards can drop those replies too.
 - The wait for names could have no limit. Two silent liars could then hold a round open for good.
 
+## Cost
+
+Nothing was changed for this bug.
+
 ## Test
 
 `TestCensorsGainNothingByLossesThatNobodyNotices` is marked `unnoticed-loss`.

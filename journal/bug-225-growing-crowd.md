@@ -24,6 +24,10 @@ Keeping out one suspect is enough to test that suspect.
 
 The attack needs a text that shows its age. [The threat model](../docs/threat-model.md) states the limit.
 
+## Cost
+
+Nothing was changed for this bug.
+
 ## Test
 
 `TestACrowdThatGrowsSlowlyDoesNotPointToAnOldPostsSender` is marked.

@@ -21,6 +21,10 @@ Only the sender's key has an ID that explains two.
 
 The longer ID is the sound fix. It is a change of formats that needs its own review.
 
+## Cost
+
+Nothing was changed for this bug.
+
 ## Test
 
 `TestASeizedKeyDoesNotProveWhoSentAVoidedPostAgain` is marked.
