@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	refreshInterval = 10 * time.Minute // the least time between two refreshes for the same server
+	refreshInterval = 10 * time.Minute // the least time between two refreshes for one outage of a server
+	recoveredAfter  = 45 * time.Second // an outage is over once the server has not failed for so long
 	refreshMinGap   = 5 * time.Second  // servers that fail together share one refresh
 )
 
@@ -36,10 +37,12 @@ func (r *Reader) url(source int) string {
 func (r *Reader) refreshAddresses(ctx context.Context, failed int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.urls != nil || time.Since(r.failedAt[failed]) < refreshInterval {
+	sameOutage := time.Since(r.failedAt[failed]) < recoveredAfter
+	r.failedAt[failed] = time.Now()
+	if r.urls != nil || sameOutage && time.Since(r.refreshedFor[failed]) < refreshInterval {
 		return
 	}
-	r.failedAt[failed] = time.Now()
+	r.refreshedFor[failed] = time.Now()
 	if time.Since(r.lastRefresh) < refreshMinGap {
 		return
 	}

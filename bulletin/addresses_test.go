@@ -55,20 +55,25 @@ func TestAReaderFollowsServersThatMove(t *testing.T) {
 
 // A server fails before it says where it has gone. So the search that its failure causes finds
 // nothing, and the reader must look again while it still knows somebody.
-func TestAReaderFollowsServersThatMoveOneAfterAnother(t *testing.T) {
+func TestAReaderFollowsServersThatMoveOneAfterAnother(t *testing.T) { moveInTurn(t, 0) }
+
+func TestAReaderFollowsServersThatMoveSoonAfterAnOutage(t *testing.T) { moveInTurn(t, 30*time.Second) }
+
+// moveInTurn begins with all seven down for that long.
+func moveInTurn(t *testing.T, outage time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newTestServers(t, 3)
 		files := []*federationtest.Federation{w.log.Federation}
 		for n := 1; n <= federation.Size; n++ {
 			files = append(files, files[n-1].Moved(n, federationtest.Addresses{URL: fmt.Sprintf("http://new%d.example", n)}))
 		}
-		began, r := time.Now(), bulletin.NewReader(files[0].Federation)
+		began, r := time.Now().Add(outage), bulletin.NewReader(files[0].Federation)
 		r.Transport = transport(func(r *http.Request) (*http.Response, error) {
 			// Server n stops after n - 1 minutes, and is back just before the next one stops.
 			moved := min(int(time.Since(began)/time.Minute), federation.Size)
 			for n := 1; n <= federation.Size; n++ {
 				switch {
-				case n == moved+1 || "http://"+r.URL.Host != files[moved].Server(n).URL:
+				case time.Now().Before(began) || n == moved+1 || "http://"+r.URL.Host != files[moved].Server(n).URL:
 				case r.URL.Path == "/federation.toml":
 					return respond(http.StatusOK, bytes.NewReader(files[moved].Marshal()))
 				case moved < federation.Size:

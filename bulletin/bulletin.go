@@ -72,9 +72,10 @@ type Reader struct {
 	preferred atomic.Int32 // index of the last source that served a round
 	forked    atomic.Bool  // a source has served a federation file that contradicts ours
 
-	mu          sync.Mutex
-	lastRefresh time.Time
-	failedAt    [federation.Size]time.Time // when each server's failure last asked for a refresh of the addresses
+	mu           sync.Mutex
+	lastRefresh  time.Time
+	failedAt     [federation.Size]time.Time // when each server last failed
+	refreshedFor [federation.Size]time.Time // when each server's failure last asked for a refresh of the addresses
 }
 
 // NewReader returns a Reader of all the federation's servers or, if any are
