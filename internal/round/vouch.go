@@ -49,7 +49,8 @@ func (r *Round) vouch(m *wire.Vouch) {
 
 // watchUploads waits for a block in the last quarter of the round's time. It returns what kept this
 // server from taking uploads in the middle half, in which clients send, or "" if nothing did.
-func (r *Round) watchUploads() (trouble string) {
+// due is the deadline, as the clock had it when the round began here.
+func (r *Round) watchUploads(due time.Time) (trouble string) {
 	period := r.Federation.Period
 	termsInTime := r.timeLeft() >= period/2
 	r.sleepUntilLeft(period * 3 / 4)
@@ -69,6 +70,8 @@ func (r *Round) watchUploads() (trouble string) {
 		return "it lacks the round's sealing key"
 	case !termsInTime:
 		return "it had the round's terms too late"
+	case r.cutShort(due):
+		return "its clock was set forward"
 	case r.timeLeft()+r.Since(r.healthySince) < period*3/4:
 		return "it was down, behind or unable to write, or the log stood still"
 	case lost > r.longestBreak():
@@ -79,6 +82,11 @@ func (r *Round) watchUploads() (trouble string) {
 		return "it could not pass uploads on to four peers"
 	}
 	return ""
+}
+
+// cutShort reports whether setting the clock has brought the deadline forward. Clients still go by the old time.
+func (r *Round) cutShort(due time.Time) bool {
+	return due.Sub(r.Now())-r.timeLeft() > r.longestBreak()
 }
 
 // lostUploads reports whether a client that uploaded here is still not admitted, and forwards to

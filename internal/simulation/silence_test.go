@@ -300,3 +300,23 @@ func TestTheUsualCrowdOutlastsTwentyStalledRounds(t *testing.T) {
 		w.require(v.Outcome == record.TooFew && v.Participants == 4, "stall: the round is %v, with %d of 28", v.Outcome, v.Participants)
 	})
 }
+
+// The servers' clocks were slow, and are put right together while clients upload.
+func TestARoundThatAStepOfTheClocksCutsShortIsNotOpened(t *testing.T) {
+	slowtest.Mark(t)
+	if testing.Short() {
+		t.Skip("it runs one task at a time, and is slow under the race detector")
+	}
+	for _, left := range []time.Duration{54, 63} {
+		playQuiet(t, fmt.Sprint(int(left), "% left"), federation.Factored, 28, 2, func(w *testCluster) {
+			w.runUntil(w.rounds[4].Terms.Deadline.Add(-period * left / 100))
+			for _, s := range w.servers {
+				s.skew = 2 * period
+			}
+			w.await("the rounds are out", func() bool { return len(w.bulletin) > 5 })
+			for _, r := range w.bulletin[4:6] {
+				w.require(r.Outcome == record.Stalled || r.Participants == 28, "stall: round %d is %v with %d", r.Number, r.Outcome, r.Participants)
+			}
+		})
+	}
+}
