@@ -129,7 +129,7 @@ func (a *Archive) passUnread() error {
 	}
 	rounds, from := &watchedReader{ReaderAt: io.NewSectionReader(a.rounds, 0, size)}, max(a.roundsEnd, a.claimedEnd())
 	if a.nextOriginal(rounds, a.unreadTo, from).round != nil || rounds.err != nil {
-		return fmt.Errorf("the disk cannot read round %d, and the index may have lost later ones", a.unreadTo-1)
+		return fmt.Errorf("%w at round %d, and the index may have lost later ones", errGone, a.unreadTo-1)
 	}
 	a.roundsEnd = max(size, from)
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"syscall"
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/record"
@@ -16,7 +17,7 @@ import (
 
 var errCorrupt = errors.New("damaged on disk; a server or mirror fetches it again once a reader has asked for it")
 
-var errGone = errors.New("the disk cannot read the archive's index")
+var errGone = fmt.Errorf("the disk cannot read the archive (%w)", syscall.EIO)
 
 // Damaged reports whether a read has met a damaged round that is not mended yet.
 func (a *Archive) Damaged() bool {
@@ -84,7 +85,7 @@ func (a *Archive) mend(other *record.Round, unreadable bool) error {
 	if indexErr == nil && !slices.Equal(e.Leaf, other.Leaf(fed)) || nextErr == nil && !next.Follows(fed, other) {
 		return fmt.Errorf("round %d is co-signed, yet is not the one in the archive: the log has forked", n)
 	}
-	r, b, err := a.toKeep(other)
+	r, b, err := a.toKeep(a.withOwnTexts(other))
 	if err != nil {
 		return err
 	}
@@ -114,17 +115,40 @@ func (a *Archive) setOutdated(n uint64) {
 // are wrong are overwritten. Bytes that are unreadable stay, since they may have the last copy of another text.
 func (a *Archive) withholdDamaged(n uint64, unreadable bool) error {
 	a.setOutdated(n)
-	from, _, err := a.extent(n)
-	b, _, _ := findOriginal(a.rounds, n, from)
-	if r, parseErr := record.ParseRound(b); parseErr == nil {
-		return a.mend(r, false)
-	} else if unreadable {
-		return err
+	own, ownUnreadable, err := a.locate(n)
+	if own.round != nil {
+		return a.mend(own.round, false)
+	} else if !unreadable && !ownUnreadable {
+		err = a.eraseOriginal(n)
 	}
-	if err := a.eraseOriginal(n); err != nil {
+	if unreadable || err != nil {
 		return err
 	}
 	return shred(separatePath(a.dir, n))
+}
+
+// locate returns the part of "rounds" that erasing round n overwrites, and the round if that part has a
+// sound copy. Taking texts and erasing both go by it, so nothing is erased that was not searched.
+// The part has no other sound round. If a read fails, only the round's own index entry can vouch for that.
+func (a *Archive) locate(n uint64) (own original, unreadable bool, err error) {
+	if own.offset, own.end, err = a.extent(n); err != nil {
+		return original{}, true, err
+	}
+	rounds := &watchedReader{ReaderAt: io.NewSectionReader(a.rounds, 0, own.end)}
+	for o := a.nextOriginal(rounds, 0, own.offset); o.end > 0; o = a.nextOriginal(rounds, 0, o.end) {
+		switch {
+		case o.round.Number < n:
+			own.offset = o.end
+		case o.round.Number == n:
+			own.round = o.round
+		default:
+			own.end = min(own.end, o.offset)
+		}
+	}
+	if _, indexErr := a.readIndex(n); indexErr != nil {
+		err = rounds.err
+	}
+	return own, rounds.err != nil, err
 }
 
 // extent returns where in "rounds" the original copy of round n lies. Without the round's index entry,

@@ -244,7 +244,9 @@ func TestAnUnreadableRoundIsNotReplacedByACopyWithFewerTexts(t *testing.T) {
 		sound := (*f).(*os.File)
 		*f = &badFile{sound, 0, 1 << 40}
 		check(t, a.Fill(log.Without(log.Rounds[1], "why", 2)))
-		if !slices.Contains(a.Wanted(), 1) {
+		if name == "index" { // the round is found without it
+			wantRound(t, a, log.Rounds[1])
+		} else if !slices.Contains(a.Wanted(), 1) {
 			t.Errorf("without its %s, the round is no longer wanted", name)
 		}
 		*f = sound

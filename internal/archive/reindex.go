@@ -26,7 +26,7 @@ func (a *Archive) reindex() error {
 	for n := a.next; ; n++ {
 		separate, err := os.ReadFile(separatePath(a.dir, n))
 		if rounds.err != nil || durable.Lost(err) {
-			return fmt.Errorf("its index ends before round %d, and the disk cannot read what follows", a.next)
+			return fmt.Errorf("its index ends before round %d, and %w from there on", a.next, errGone)
 		}
 		if ahead.ofLaterEra {
 			return fmt.Errorf("round %d is of a later era: copy a newer federation.toml from another server", ahead.round.Number)

@@ -146,7 +146,10 @@ func TestAReadErrorAtTheStartCostsNoText(t *testing.T) {
 				check(t, a.Append(log.Without(log.Rounds[4], "why", 2)))
 				check(t, a.Append(log.Rounds[5]))
 				check(t, a.Withhold(nil))
-				if !slices.Equal(a.Wanted(), []uint64{3, 4}) {
+				if name == "index" { // the rounds are found without it
+					wantRound(t, a, log.Rounds[3])
+					wantRound(t, a, log.Rounds[4])
+				} else if !slices.Equal(a.Wanted(), []uint64{3, 4}) {
 					t.Errorf("it wants %v", a.Wanted())
 				}
 

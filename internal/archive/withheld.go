@@ -196,11 +196,7 @@ func (a *Archive) rewrite(n uint64, offered []record.Post) error {
 		return err
 	}
 	r.Fill(a.Federation(), offered)
-	if gapsIn(r).needsFetch {
-		posts, _ := a.originalPosts(n)
-		r.Fill(a.Federation(), posts)
-	}
-	r, b, err := a.toKeep(r)
+	r, b, err := a.toKeep(a.withOwnTexts(r))
 	if err != nil {
 		return err
 	}
@@ -220,14 +216,15 @@ func (a *Archive) rewrite(n uint64, offered []record.Post) error {
 	return a.eraseIfWithheld(r)
 }
 
-// originalPosts returns the posts in round n's original copy, if that can still be read.
-func (a *Archive) originalPosts(n uint64) (posts []record.Post, unreadable bool) {
-	b, err := a.readOriginal(n)
-	b, _ = spool.Salt(n).Cut(b) // the checksum tells
-	if r, err := record.ParseRound(b); err == nil {
-		return r.Posts, false
+// withOwnTexts returns r with the texts that it lacks and that its original copy still has.
+func (a *Archive) withOwnTexts(r *record.Round) *record.Round {
+	filled := *r
+	if !r.Complete() {
+		if own, _, _ := a.locate(r.Number); own.round != nil {
+			filled.Fill(a.Federation(), own.round.Posts)
+		}
 	}
-	return nil, durable.Lost(err)
+	return &filled
 }
 
 // eraseIfWithheld overwrites the original copy of a round that has a separate file, if this operator
@@ -236,7 +233,7 @@ func (a *Archive) eraseIfWithheld(r *record.Round) error {
 	if gaps := gapsIn(r); gaps.total == gaps.unlisted {
 		return nil
 	} else if gaps.needsFetch { // the original has every text, so it stays until rewrite has taken them
-		if posts, unreadable := a.originalPosts(r.Number); posts != nil || unreadable {
+		if own, unreadable, _ := a.locate(r.Number); own.round != nil || unreadable {
 			return nil
 		}
 	}
@@ -278,12 +275,12 @@ func (a *Archive) writeSeparate(n uint64, b []byte) error {
 // eraseOriginal overwrites a round's original copy in "rounds". It also drops whatever a
 // failed or forgotten Append has left at the end of that file.
 func (a *Archive) eraseOriginal(n uint64) error {
-	from, to, err := a.extent(n)
+	own, _, err := a.locate(n)
 	if err != nil {
 		return err
 	}
 	var writeErr error
-	for at, piece := range blocks(from, to) {
+	for at, piece := range blocks(own.offset, own.end) {
 		if _, readErr := a.rounds.ReadAt(piece, at); readErr != nil || !allZero(piece) {
 			clear(piece)
 			// Nobody can read a bad sector, so it need not take the zeros.
@@ -371,7 +368,7 @@ func (a *Archive) readRound(n uint64) (*record.Round, error) {
 }
 
 // Peek reads round n from the archive in dir, which may be in use, and changes nothing.
-// It also reports whether the round's original copy, with all its texts, has been overwritten.
+// It also reports whether the round's original copy, with all its texts, reads back as overwritten.
 func Peek(dir string, n uint64) (r *record.Round, originalErased bool, err error) {
 	rounds, err := os.Open(filepath.Join(dir, "rounds"))
 	if err != nil {
@@ -394,11 +391,17 @@ func Peek(dir string, n uint64) (r *record.Round, originalErased bool, err error
 	if r, err = a.readRound(n); err != nil {
 		return nil, false, fmt.Errorf("cannot read the archive in %s: %w", dir, err)
 	}
+	originalErased, err = a.originalErased(n)
+	return r, originalErased, err
+}
+
+// originalErased reports whether round n's original copy reads as zeros. What cannot be read may come back.
+func (a *Archive) originalErased(n uint64) (bool, error) {
 	from, to, err := a.extent(n)
 	for at, piece := range blocks(from, to) {
-		if _, err := rounds.ReadAt(piece, at); !allZero(piece) || err != nil && !durable.Lost(err) {
-			return r, false, nil
+		if _, err := a.rounds.ReadAt(piece, at); err != nil || !allZero(piece) {
+			return false, nil
 		}
 	}
-	return r, err == nil, err
+	return err == nil, err
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"syscall"
 	"time"
@@ -10,10 +11,11 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
-// shortageInterval is how often a server tries again to begin an era, while the machine is short of something.
+// shortageInterval is how often a server tries again to begin an era, while the machine is short of something or its disk fails.
 const shortageInterval = time.Second
 
 // Run runs a server until ctx ends, and then returns nil. It returns an error only if the
@@ -39,8 +41,8 @@ func Run(ctx context.Context, config Config) error {
 			runEra = runUnseated
 		}
 		next, err := runEra(ctx, config, webPort)
-		for config.warm && shortage(err) != nil {
-			config.Logger.Warn("cannot begin the new era yet, and will try again", "err", shortage(err))
+		for config.warm && passingCause(err) != nil {
+			config.Logger.Warn("cannot begin the new era yet, and will try again", "err", passingCause(err))
 			if !wait.Sleep(ctx, shortageInterval) {
 				return nil
 			}
@@ -67,13 +69,17 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-// shortage returns the cause of err if the machine lacks files, room or memory, and otherwise nil. An era
-// fails so only before the server has voted in it. The rest of err is advice for damage, and would mislead.
-func shortage(err error) error {
-	for _, cause := range []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOSPC, syscall.EDQUOT, syscall.ENOMEM, syscall.ENOBUFS} {
-		if errors.Is(err, cause) {
-			return cause
-		}
+// passingCause returns the cause of err if the disk fails, or the machine lacks files, room or memory, and otherwise nil.
+// An era fails so only before the server has voted in it. The rest of err is advice for damage, and would mislead.
+func passingCause(err error) error {
+	is := func(cause syscall.Errno) bool { return errors.Is(err, cause) }
+	passing := []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOSPC, syscall.EDQUOT, syscall.ENOMEM, syscall.ENOBUFS, syscall.EROFS}
+	if !durable.Lost(err) && !slices.ContainsFunc(passing, is) {
+		return nil
 	}
-	return nil
+	if failed, named := errors.AsType[*fs.PathError](err); named {
+		return failed
+	}
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno
 }

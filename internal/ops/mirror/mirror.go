@@ -136,6 +136,7 @@ func (m *Mirror) copyRounds(ctx context.Context, reader *bulletin.Reader, log *s
 }
 
 // reportProgress logs how many rounds are left to copy, and returns after logging that none is.
+// Operators erase old disks on that word, so it waits for every text that is not withheld here.
 func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, log *slog.Logger) {
 	for ctx.Err() == nil {
 		latest, err := reader.Latest(ctx)
@@ -144,11 +145,31 @@ func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, lo
 			wait.Sleep(ctx, retryInterval)
 		case have > latest.Number:
 			m.askForRound(ctx, reader, have)
+			if !m.awaitTexts(ctx, log) {
+				return
+			}
 			log.Info("the mirror has every round, and will copy new ones as they come", "rounds", have)
 			return
 		default:
 			log.Info("copying rounds", "have", have, "published", latest.Number+1)
 			m.archive.Wait(ctx, latest.Number) // which fails only when ctx ends
+		}
+	}
+}
+
+// awaitTexts warns of the rounds that lack a text, until none does. It returns false if ctx ends first.
+func (m *Mirror) awaitTexts(ctx context.Context, log *slog.Logger) bool {
+	for told := 0; ; {
+		wanted := m.archive.Wanted()
+		if len(wanted) == 0 {
+			return true
+		} else if told != len(wanted) {
+			told = len(wanted)
+			log.Warn("the mirror has caught up, but lacks texts, and keeps asking for them: erase no disk that may have them",
+				"rounds", told, "first", wanted[0])
+		}
+		if !wait.Sleep(ctx, retryInterval) {
+			return false
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -103,6 +104,38 @@ func TestAMirrorSaysWhenItHasEveryRound(t *testing.T) {
 	}
 	if !strings.Contains(last, "has every round") || !strings.HasSuffix(last, "rounds=20") {
 		t.Errorf("its last words were %q", last)
+	}
+}
+
+// An operator erases an old disk on the mirror's word. At first no source that answers has one text.
+func TestAMirrorThatLacksATextDoesNotSayThatItHasEveryRound(t *testing.T) {
+	t.Parallel()
+	fed := federationtest.New(federationtest.Options{})
+	log, rounds := recordtest.New(fed), must.Get(archive.Open(t.TempDir(), fed.Federation))
+	defer rounds.Close()
+	whole := log.Publish("the last copy")
+	must.Get(0, rounds.Append(log.Without(whole, "why", 1)))
+	source := httptest.NewServer(web.Handler(rounds.Federation, rounds, web.Options{}))
+	defer source.Close()
+
+	dir := t.TempDir()
+	m, l := must.Get(mirror.Open(dir, fed.Federation)), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer m.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	said, say := io.Pipe()
+	reader := bulletin.NewReader(fed.Federation, source.URL)
+	go func() { say.CloseWithError(m.Run(ctx, reader, l, slog.New(slog.NewTextHandler(say, nil)))) }()
+	var last string
+	for lines := bufio.NewScanner(said); lines.Scan(); { // until Run returns
+		if last = lines.Text(); strings.Contains(last, "lacks texts") {
+			must.Get(0, rounds.Fill(whole))
+		} else if strings.Contains(last, "has every round") {
+			cancel()
+		}
+	}
+	if r, _, err := archive.Peek(filepath.Join(dir, "archive"), 0); err != nil || !r.Complete() || !strings.Contains(last, "has every round") {
+		t.Errorf("it lacks the text (%v), or never says that it has it: %q", err, last)
 	}
 }
 

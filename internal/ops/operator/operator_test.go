@@ -59,6 +59,12 @@ func TestAdvice(t *testing.T) {
 				s.Peers[i].MissingTexts = health.MissingTexts{Newest: s.MissingTexts.Newest[:1], Total: 1}
 			}
 		}},
+		{"keep the old disk", 1, func(s *health.Status) {
+			s.MissingTexts = health.MissingTexts{Newest: []archive.Gap{{Round: 4, Post: 1}}, Total: 1}
+			for i := range s.Peers {
+				s.Peers[i].MissingTexts = s.MissingTexts
+			}
+		}},
 		{"Make room", 1, func(s *health.Status) { s.State = health.DiskFailing }},
 		{"needs no help", 1, func(s *health.Status) { s.State = health.CatchingUp }},
 		{"agree on nothing", 1, func(s *health.Status) { s.State = health.LogStalled }},

@@ -68,6 +68,7 @@ func Assess(s *health.Status) Report {
 		r.advise("%s", shortPeriodAdvice)
 	}
 	r.assessPeers()
+	r.assessTexts()
 	r.assessChanges()
 	for _, p := range s.NewsroomMotions {
 		if !slices.Contains(p.Servers, s.Server) {
@@ -138,10 +139,10 @@ func (r *Report) assessSelf() {
 	}
 }
 
-// mayFetchFrom reports whether this server wants a text that a peer does not say that it lacks.
+// mayFetchFrom reports whether this server wants a text that a connected peer does not say that it lacks.
 func (r *Report) mayFetchFrom(p health.PeerStatus) bool {
 	own, theirs := r.MissingTexts, p.MissingTexts
-	return slices.ContainsFunc(own.Newest, func(gap archive.Gap) bool {
+	return p.Connected && slices.ContainsFunc(own.Newest, func(gap archive.Gap) bool {
 		couldBeUnlisted := isCut(theirs) && theirs.Total >= own.Total
 		return gap.Reason == "" && !lists(theirs.Newest, gap) && !couldBeUnlisted
 	})
@@ -164,7 +165,7 @@ func (r *Report) assessPeers() {
 			r.advise("Server %d (%s) is behind. If it has not caught up in a few minutes, tell its operator.",
 				p.Server, p.Name)
 		}
-		if p.Connected && r.mayFetchFrom(p) {
+		if r.mayFetchFrom(p) {
 			r.advise("Server %d (%s) seems to have texts that this server is still fetching. Until that is done, it should not be rebuilt.",
 				p.Server, p.Name)
 		}
@@ -266,7 +267,7 @@ func (r *Report) Print(out io.Writer) error {
 	if len(r.Advice) == 0 {
 		fmt.Fprint(w, "\nAll is well.\n")
 	}
-	printTable(w, "IF YOU MOVE OR REBUILD THIS SERVER, keep data/archive. See \"Back up and restore\" in the operators' guide.",
+	printTable(w, "IF YOU MOVE, REBUILD OR REPLACE THIS SERVER, keep data/archive. See \"Back up and restore\" in the operators' guide.",
 		r.LastCopies, func(note string) string { return "- " + note })
 	return w.Flush()
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -124,15 +125,26 @@ func (h archiveHome) erase(ctx context.Context, place archive.Place, reason stri
 	for ; time.Now().Before(deadline) && ctx.Err() == nil; wait.Sleep(ctx, 100*time.Millisecond) {
 		if unlock, err := durable.Lock(h.data); err == nil {
 			defer unlock()
-			return h.applyList()
-		}
-		if r, vacated, err := archive.Peek(h.archivePath(), place.Round); err == nil && vacated {
-			if notice := r.Posts[place.Post-1].Withheld; notice != nil && notice.Reason == reason {
-				return nil
+			if err := h.applyList(); err != nil || h.erased(place, reason) {
+				return err
 			}
+			return errors.New("the post is on the list, and is not served, but the disk does NOT show it as erased: mend or replace the disk, and run this again")
+		}
+		if h.erased(place, reason) {
+			return nil
 		}
 	}
 	return errors.New("the post is on the list, but is NOT erased yet: look in the log of the server or mirror for why, or stop it and run this again")
+}
+
+// erased reports whether the disk shows the notice, and nothing but zeros where the text was.
+func (h archiveHome) erased(place archive.Place, reason string) bool {
+	r, vacated, err := archive.Peek(h.archivePath(), place.Round)
+	if err != nil || !vacated {
+		return false
+	}
+	notice := r.Posts[place.Post-1].Withheld
+	return notice != nil && notice.Reason == reason
 }
 
 func (h archiveHome) applyList() error {
@@ -146,8 +158,9 @@ func (h archiveHome) applyList() error {
 	}
 	a, err := archive.Open(h.archivePath(), known.Federation())
 	if err != nil {
-		return fmt.Errorf("the post is on the list, but is NOT erased yet (%w): delete that folder, and it will be fetched again without the post",
-			err)
+		return fmt.Errorf("the post is on the list, but is NOT erased yet (%w): mend the cause and run this again; "+
+			"if you cannot, delete %s, and it will be fetched again without the post, and without the texts that only it has",
+			err, h.archivePath())
 	}
 	defer a.Close()
 	_, err = withhold.Apply(a, h.listPath())
@@ -172,6 +185,18 @@ func Restore(home string, place archive.Place) (string, error) {
 	delete(list, place)
 	return fmt.Sprintf("Post %d of round %d is off the list. Its text comes back as soon as a server that has it answers.",
 		place.Post, place.Round), withhold.Save(h.listPath(), list)
+}
+
+// assessTexts keeps "All is well" from a server that wants a text which no peer offers, since its
+// operator may be about to erase the disk that has it. [Report.assessPeers] speaks of those on offer.
+func (r *Report) assessTexts() {
+	wanted := slices.IndexFunc(r.MissingTexts.Newest, func(gap archive.Gap) bool { return gap.Reason == "" })
+	if wanted < 0 || slices.ContainsFunc(r.Peers, r.mayFetchFrom) {
+		return
+	}
+	gap := r.MissingTexts.Newest[wanted]
+	r.advise("This server lacks round %d, post %d, and no other says that it has it. If a server was moved, rebuilt or replaced, keep the old disk: see \"Fetch texts from an old disk\" in the operators' guide.",
+		gap.Round, gap.Post)
 }
 
 // missingTextRows lists the texts that this server and its peers say that they lack.

@@ -1,0 +1,71 @@
+package archive
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
+
+// The index entries of rounds 1 to 5 are damaged, and so may be the bytes of one round. No peer has any
+// post 3. Post 2 of round 3 is withheld here, before or after the peers' copies come.
+func TestADamagedIndexCostsNoTextOfASoundRound(t *testing.T) {
+	log, list := postsLog(7), Withheld{{3, 2}: "why"}
+	for _, damaged := range []int{-1, 1, 2, 3, 4} {
+		for _, listFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(damaged, listFirst), func(t *testing.T) {
+				dir := t.TempDir()
+				a := open(t, dir)
+				if fill(t, a, log.Rounds); damaged >= 0 {
+					flipAt(filepath.Join(dir, "rounds"), must.Get(a.readIndex(uint64(damaged))).end()-1)
+				}
+				must.Get(a.index.WriteAt(make([]byte, 5*indexEntrySize), indexEntrySize))
+				if a = open(t, dir); listFirst {
+					check(t, a.Withhold(list))
+				}
+				for n, r := range log.Rounds {
+					if check(t, a.Fill(log.Without(r, "", 3))); n != damaged && n != 3 {
+						wantRound(t, a, r)
+					}
+				}
+				if check(t, a.Withhold(list)); damaged != 3 {
+					wantRound(t, a, log.Without(log.Rounds[3], "why", 2))
+				}
+				if onDisk(dir, "unlawful 3") {
+					t.Error("the withheld text is left")
+				}
+			})
+		}
+	}
+}
+
+// The round's own file is damaged, and its original copy cannot be read for a while.
+func TestWithholdingFromADamagedFileSparesAnUnreadOriginal(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(3)
+	fill(t, open(t, dir), log.Rounds)
+	a := open(t, dir)
+	check(t, a.writeSeparate(1, log.Rounds[1].Bytes()))
+	flipAt(separatePath(dir, 1), 20)
+	rounds := a.rounds.(*os.File)
+	a.rounds = unreadableFile{rounds}
+	check(t, a.Withhold(Withheld{{1, 2}: "why"}))
+	a.rounds = rounds
+	check(t, a.Fill(log.Without(log.Rounds[1], "", 3)))
+	if wantRound(t, a, log.Without(log.Rounds[1], "why", 2)); onDisk(dir, "unlawful 1") || slices.Contains(a.Wanted(), 1) {
+		t.Error("the withheld text is left, or the round is still wanted")
+	}
+}
+
+func TestAnUnreadableOriginalDoesNotCountAsErased(t *testing.T) {
+	dir := t.TempDir()
+	a := open(t, dir)
+	fill(t, a, postsLog(2).Rounds)
+	a.rounds = &badFile{a.rounds.(*os.File), 0, 1 << 40}
+	check(t, a.Withhold(Withheld{{1, 2}: "why"}))
+	if erased, _ := a.originalErased(1); erased || !onDisk(dir, "unlawful 1") {
+		t.Error("the text counts as erased, though the disk took no write")
+	}
+}
