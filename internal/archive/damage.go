@@ -118,10 +118,13 @@ func (a *Archive) withholdDamaged(n uint64, unreadable bool) error {
 	own, ownUnreadable, err := a.locate(n)
 	if own.round != nil {
 		return a.mend(own.round, false)
-	} else if !unreadable && !ownUnreadable {
+	} else if unreadable {
+		return err
+	}
+	if !ownUnreadable {
 		err = a.eraseOriginal(n)
 	}
-	if unreadable || err != nil {
+	if err != nil {
 		return err
 	}
 	return shred(separatePath(a.dir, n))

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -67,5 +68,37 @@ func TestAnUnreadableOriginalDoesNotCountAsErased(t *testing.T) {
 	check(t, a.Withhold(Withheld{{1, 2}: "why"}))
 	if erased, _ := a.originalErased(1); erased || !onDisk(dir, "unlawful 1") {
 		t.Error("the text counts as erased, though the disk took no write")
+	}
+}
+
+func TestAFailureToEraseADamagedRoundIsReported(t *testing.T) {
+	dir := t.TempDir()
+	fill(t, open(t, dir), postsLog(3).Rounds)
+	a := harms["a bit of the round"](t, dir)
+	check(t, a.rounds.Close())
+	a.rounds = must.Get(os.Open(filepath.Join(dir, "rounds"))) // which takes no write
+	if a.Withhold(Withheld{{1, 2}: "why"}) == nil {
+		t.Error("it reports no error")
+	}
+}
+
+// An unsearchableFile fails the long reads of a search, as if a bad sector lay far from a round's start.
+type unsearchableFile struct{ *os.File }
+
+func (f unsearchableFile) ReadAt(b []byte, at int64) (int, error) {
+	if cap(b) > searchBlock {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(b, at)
+}
+
+func TestAPartThatCannotBeSearchedIsNotErased(t *testing.T) {
+	dir := t.TempDir()
+	fill(t, open(t, dir), postsLog(5).Rounds)
+	harms["a bit of the round"](t, dir)
+	a := harms["a bit of two index entries"](t, dir)
+	a.rounds = unsearchableFile{a.rounds.(*os.File)}
+	if err := a.eraseOriginal(1); err == nil || !onDisk(dir, "worse 2") {
+		t.Errorf("it overwrote the next round: %v", err)
 	}
 }
