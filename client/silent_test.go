@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -58,42 +57,44 @@ func TestOnePortThatAnswersIsEnough(t *testing.T) {
 	}
 }
 
-// Overloaded servers seem silent too.
-func TestAClientAsksEveryServerOnceUntilItGetsIn(t *testing.T) {
+// Overloaded servers seem silent too. So asking them all must cost each only one offer in a round.
+func TestAClientAsksEveryServerOnceInEachRoundThatItMisses(t *testing.T) {
 	t.Parallel()
 	factored.simulate(t, period, 1, func(w *testFederation) {
 		w.run()
-		for i, c := range []struct{ silent, asksAll bool }{{true, true}, {true, false}, {}, {true, true}} {
+		for i, silent := range []bool{true, true, false, true} {
 			round := uint64(4 + i)
 			w.until(round, 0.05)
-			w.set(serverBehaviour{ignoresOffers: c.silent}, everyone...)
+			w.set(serverBehaviour{ignoresOffers: silent}, everyone...)
 			w.until(round, 1)
-			if offers, _, _ := w.traffic(round); (len(offers) >= len(everyone)) != c.asksAll {
+			offers, _, _ := w.traffic(round)
+			if slices.Sort(offers); silent && !slices.Equal(offers, everyone) || !silent && len(offers) >= len(everyone) {
 				t.Errorf("round %d had offers %v", round, offers)
 			}
 		}
 	})
 }
 
-// All ports are silent for a round, which aborts. In the next round only the client's last choice answers.
+// All ports are silent for a round, however that round ends. In the next only the client's last choice answers.
 func TestOnePortThatAnswersIsEnoughAfterAnOutage(t *testing.T) {
 	t.Parallel()
-	knownbug.Mark(t, "silence-after-outage")
 	order := firstInOrder(t, 1, len(everyone)-1)
-	factored.simulate(t, period, 1, func(w *testFederation) {
-		w.run()
-		w.abort(4, record.TooFew)
-		w.until(4, 0.05)
-		w.set(serverBehaviour{paused: true}, everyone...)
-		w.until(4, 1)
-		w.set(serverBehaviour{}, everyone...)
-		w.until(5, 0.15)
-		w.set(serverBehaviour{paused: true}, order...)
-		w.until(5, 1)
-		if offers, _, admitted := w.traffic(5); !admitted {
-			t.Errorf("missed the round, with offers %v", offers)
-		}
-	})
+	for _, outcome := range []record.Outcome{record.TooFew, record.Stalled, record.Published} {
+		factored.simulate(t, period, 1, func(w *testFederation) {
+			w.run()
+			w.abort(4, outcome)
+			w.until(4, 0.05)
+			w.set(serverBehaviour{paused: true}, everyone...)
+			w.until(4, 1)
+			w.set(serverBehaviour{}, everyone...)
+			w.until(5, 0.15)
+			w.set(serverBehaviour{paused: true}, order...)
+			w.until(5, 1)
+			if offers, _, admitted := w.traffic(5); !admitted {
+				t.Errorf("%v: missed the next round, with offers %v", outcome, offers)
+			}
+		})
+	}
 }
 
 // Two censors use up their turns, and the honest servers then decline for a second. A censor
