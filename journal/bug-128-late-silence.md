@@ -24,13 +24,12 @@ These were considered, and not built:
 ## Cost
 
 Up to four more handshakes and offers for a client, in a round in which three servers have failed it. Overloaded servers look silent too, so they get those when they can least afford them.
-A first version asked in every such round, and failed `TestOverloadedServersAreNotBuriedInHandshakes`. A client now asks only once until it has had a receipt again.
+A first version asked in every such round, and failed `TestOverloadedServersAreNotBuriedInHandshakes`. A client then asked only once until it had had a receipt again. That caused [bug 200](bug-200-silence-after-outage.md), and it now asks once in each round.
 
 ## What is left
 
 - A client that reaches no honest server is left out. No server can tell it from one that has left.
 - The last offers need about four round trips and a block. On a long or thin line they can come too late.
-- A client that has just asked in vain does not ask again: see [bug 200](bug-200-silence-after-outage.md).
 - A port that goes silent just after *send* costs one of the three uploads. Two liars can take the other two.
 
 [The rule on fallen crowds](../docs/protocol.md#a-fallen-crowd) bounds these. Each needs three faulty servers, or the network.
