@@ -1,6 +1,6 @@
 # Silent client ports thin the round after an outage
 
-Found by a tester of the fix of [bug 128](bug-128-late-silence.md). It is open.
+Found by a tester of the fix of [bug 128](bug-128-late-silence.md).
 
 ## How it showed
 
@@ -9,17 +9,28 @@ Then all seven were silent for a round, which aborted as too few. In the next ro
 
 ## Cause
 
-A client whose first three choices fail asks all the others. It does so only once until it has had a receipt again, because overloaded servers seem silent too.
+A client whose first three choices fail asks all the others. It did so only once until it had had a receipt again, because overloaded servers seem silent too.
 The outage used up that one try for the whole crowd. A server whose port is silent still vouches.
 
-## What was tried
+## Fix
 
-- Asking in every round buries overloaded servers in handshakes: see bug 128.
-- Giving the try back when a round aborts as too few passes the test below, and the client's tests of overload. It was not kept.
-  It does nothing after a round that stalled. And a queue of handshakes can make rounds abort as too few, so every client would then lengthen that queue. The drills of overload were not played with it.
+A client asks the rest once in every round in which three servers have failed it. It remembers nothing from one round to the next, so it does not matter how the round before ended.
 
-It takes more than two faulty ports, in two rounds running. [The rule on fallen crowds](../docs/protocol.md#a-fallen-crowd) bounds it.
+The limit had protected little. We traced every client of *starve-restart*. Overloaded servers give their receipts late, but they give them, and each receipt gave the try back.
+So 4,000 clients already dialled 14,000 to 19,000 times in each such round. The servers finished only 700 to 3,000 of those handshakes, because they skip a caller who has hung up.
+
+An earlier attempt gave the try back when a round aborted as too few. That did nothing after a round that stalled.
+
+## Cost
+
+A client that gets no receipt dials up to four more servers in every round, and not just in the first.
+`TestOverloadedServersAreNotBuriedInHandshakes` allows eight handshakes a round. Its worst case rose from 6.5 to 7.5.
+
+The drills `starved`, `starve` and `starve-restart` passed with the fix. The run with real servers behind proxies was not repeated.
 
 ## Test
 
-`TestOnePortThatAnswersIsEnoughAfterAnOutage` is marked `silence-after-outage`.
+`TestOnePortThatAnswersIsEnoughAfterAnOutage` lets the first round end as too few, as stalled, and as published. Each fails without the fix.
+
+`TestAClientAsksEveryServerOnceUntilItGetsIn` demanded the bug: a client was not to ask all seven in a second silent round.
+`TestAClientAsksEveryServerOnceInEachRoundThatItMisses` replaces it. It demands exactly one offer to each server in each silent round.

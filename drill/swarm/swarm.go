@@ -24,7 +24,8 @@ import (
 
 const (
 	// MaxClients is the most that one process should host. A client that is
-	// failing over has three connections, and a process may have 20,000 files.
+	// failing over has three connections, and a process may have 20,000 files. Under overload a
+	// client wants all seven, and some of its dials then fail: see journal/bug-26-collapse.md.
 	MaxClients = 5000
 	// joinEvery spaces the clients' first connections, over all slices.
 	joinEvery = 250 * time.Microsecond
