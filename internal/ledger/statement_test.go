@@ -23,7 +23,7 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the test vectors")
 
-// vectorBlocks is a list of blocks that uses every kind of statement, and leaves a round
+// vectorBlocks is a list of blocks that uses most kinds of statement, and leaves a round
 // at every stage. With whole tables, the contributions and hashes have no effect.
 func vectorBlocks(fed *federationtest.Federation) [][]Signed {
 	n := fed.Newsrooms[0]
