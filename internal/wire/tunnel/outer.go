@@ -6,6 +6,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net/url"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // OuterTLS is for a client's HTTPS to a web port. It checks the certificate's name and signers, but
@@ -13,16 +15,14 @@ import (
 // correct it. Nothing rests on this layer: the invitation pins the federation's file and keys.
 func OuterTLS(address string) *tls.Config {
 	return &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(s tls.ConnectionState) error {
-		u, err := url.Parse(address)
-		if err != nil {
-			return err
-		}
+		u := must.Get(url.Parse(address)) // or there would be no connection
 		leaf, signers := s.PeerCertificates[0], x509.NewCertPool()
 		for _, c := range s.PeerCertificates[1:] {
 			signers.AddCert(c)
 		}
 		options := x509.VerifyOptions{DNSName: u.Hostname(), Intermediates: signers}
-		if _, err = leaf.Verify(options); err != nil {
+		_, err := leaf.Verify(options)
+		if err != nil {
 			options.CurrentTime = leaf.NotBefore.Add(leaf.NotAfter.Sub(leaf.NotBefore) / 2)
 			_, err = leaf.Verify(options)
 		}
