@@ -1,6 +1,7 @@
 package round_test
 
 import (
+	"crypto/sha256"
 	"slices"
 	"testing"
 
@@ -61,6 +62,28 @@ func TestTrapTwoCopiesOfAFolderAreNotHeldInTurn(t *testing.T) {
 		s.admit(other)
 		if s.announces(other); s.holding(other) == nil {
 			s.T.Error("it does not take its part")
+		}
+	})
+}
+
+func TestAShutdownDoesNotAuditARoundWithACopy(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		p := newSubmission(1, 'a')
+		copy(p.Header.Salt[:], "mine")
+		p.Redraw()
+		p.Header.Sign(roundtest.ClientKey(1))
+		s.HandleForward(2, s.forward(p))
+		s.admit(p)
+		s.close()
+		go s.round.Locked(func() {
+			s.round.AdmitBefore(newSubmission(1, 'b').submissionID())
+			s.round.SubmitAudit(nil)
+		})
+		for stopped, then := range []func(){func() {}, s.round.Stop} {
+			then()
+			if s.quiesce(); s.hasSubmitted(ledger.Audited{Round: number, Hash: sha256.Sum256(nil)}) {
+				s.T.Fatalf("it has said Audited, after %d stops", stopped)
+			}
 		}
 	})
 }

@@ -67,6 +67,9 @@ func (r *Round) SubmitAudit(result []byte) (err error) {
 	// The round could repeat a post, so it is left to be given up, unless five others audit it.
 	for copied := r.includesCopy(held); copied && r.Sleep(r.Unaudited, r.Federation.Period); {
 	}
+	if err = r.Alive.Err(); err != nil { // a shutdown ends that wait too
+		return err
+	}
 	if err = r.saveAdmissions(); err != nil {
 		return err
 	}
