@@ -78,14 +78,45 @@ The drill's clients share one process, so a busy machine does that to them when 
 *Surge* on ten cores aborted both rounds with new keys as too few, and the next was full each time. CI books five and sixteen cores for them. Seven large drills keep a mark.
 
 The last run of *starve-restart*, on five cores, published the round with new keys with 3,838 of 4,000. The missing clients had not uploaded by the deadline. Their process ran up to 2.3 s late, and seems to have run out of files.
-We did not establish whether the servers' late replies to offers had a part. If so, a client should upload on a *send* that comes just after the deadline, and the close should wait for it. That was not built.
 So the three drills of overload have the mark too. `no_thin_round` stays in force in them.
 
 Coming back takes too long. That is the known issue `slow-recovery`. The first run of *starve-restart* in CI had no round for 32 s, where the checker allows 30. Its first full round was out 51 s after the restart.
-That round closed 9 s late, and its audit then shared the processor with the next round's forwards. Letting those wait until the audit is over was not tried.
+That round closed 9 s late, and its audit then shared the processor with the next round's forwards. Making those wait [did not help](#later-attempts).
 The three drills have that mark on `keeps_coming` and `two_periods`, though only the first has failed. They still fail if seven calm periods bring no published round.
 
 Handshakes on the peer port and the web port have their old limits, and take no turns.
+
+## Later attempts
+
+We traced each client's dials, offers, replies, uploads and receipts, and each server's replies. The machine was busy with other work. Each figure is from one run.
+A first tracer had one lock for all clients, and held them up for seconds. *Starve-restart* failed with it on five cores, and its figures are not used.
+
+**The clients' own process leaves them out, and late replies hardly do.** *Quiet* on four cores had a round with 1,977 clients, and published the next with 1,582. That was still in its warm-up.
+Of the 418 that were missing, 306 had been told *send* by a server before the deadline, and did not upload. Another 50 made no offer. Only three were first told *send* after the deadline.
+Overloaded servers did reply late to up to 575 clients, but those rounds aborted as stalled. After the warm-up, late replies kept nobody out of a published round of *starved* or *starve-restart* in four traced runs.
+
+The process does run out of files. Under overload each of 4,000 clients dials all seven servers, and up to 8,900 dials in a round failed for that reason. Those rounds were full, or aborted.
+
+**Uploading on a late *send* did not help.** The client kept its submission for a long timeout after the deadline. In `starved` the three rounds with squeezed clients still had only 148, 231 and 18.
+We then let the close wait too, for up to a sixth of a period, while a client that had been told *send* was not admitted. *Quiet* on four cores never published a round with that. It published five without it, and then collapsed too.
+In each round with it, hundreds of clients made no offer, or still did not upload in time. We did not try it on a milder shortage.
+With that wait, one member could delay every close, by offering and not uploading. Neither change was kept, and the marks stay.
+
+A crowd that shares too few cores does not come back by itself. Its clients time out their own links, and spend their time on handshakes. We saw that in *quiet* on three and four cores, and not on eight.
+
+**Letting the next round's forwards wait for the audit did not help.** These are from *starve-restart* on eight cores.
+
+| while a round that was behind is audited, the next round's forwards | from the restart until a newly filled round is out | that round, from its close |
+| --- | --- | --- |
+| are checked as usual | 46 s | 7.2 s |
+| are checked one at a time | 43 s | 7.0 s |
+| wait | 48 s | 6.7 s |
+
+The time goes elsewhere. A server needs about 15 s at its limit before it serves, and 6 s more to abort the open rounds. The next deadline is over a period later. Neither change was kept.
+
+**`starved` can fail `no_thin_round`, but we did not see it come close.** Its clients are squeezed for three rounds. A round counts towards the three aborts for a fallen crowd only if it has the minimum crowd of 400.
+In two runs, none and one of the three did. The fourth round had everyone in one run, and lacked 7% in the other.
+The drill fails only if all three have 400, and the fourth then has 400 and lacks a quarter. We found no fix for that, because a crowd that stays small must get its round.
 
 ## Test
 
