@@ -6,8 +6,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net/url"
-
-	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // OuterTLS is for a client's HTTPS to a web port. It checks the certificate's name and signers, but
@@ -15,7 +13,7 @@ import (
 // correct it. Nothing rests on this layer: the invitation pins the federation's file and keys.
 func OuterTLS(address string) *tls.Config {
 	return &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(s tls.ConnectionState) error {
-		u := must.Get(url.Parse(address)) // or there would be no connection
+		u, _ := url.Parse(address) // it parses, or there would be no connection
 		leaf, signers := s.PeerCertificates[0], x509.NewCertPool()
 		for _, c := range s.PeerCertificates[1:] {
 			signers.AddCert(c)
