@@ -12,7 +12,7 @@ At a change of era every server hangs up, and closes its ports for a moment. Eac
 ## Fix
 
 If too few servers answer, the command asks again after 1 s, and once more after 2 s. It does not if it has already waited for long.
-In three such runs, all 218 clients joined. The newsroom's commands were tried only against fake servers.
+In three such runs, all 218 clients joined. A tester then ran 88 joins, 55 lists and 43 cancellations through three changes of era, and none failed.
 
 The first fix dialled a server again if it had hung up. One client of 76 still failed, so that fix was dropped.
 

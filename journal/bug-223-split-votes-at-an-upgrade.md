@@ -20,8 +20,12 @@ Leaving the rule aside for every audited round would be worse. A server that had
 ## Cost
 
 None that was measured. With fewer than three old votes, such a round is still aborted after its tags were opened.
-A server that looks before it has the block with the third old vote still votes *too few*. If three do, the round needs its operators as before. No run with real programs has met this case.
+A server that looks before it has the block with the third old vote still votes *too few*. If three do, the round needs its operators as before.
+Two liars can add their votes to one honest old vote, and so have such a round opened. The older program had opened its tags, and would have opened its texts.
 
 ## Test
 
 `TestAnUpgradeDoesNotSplitTheVotesOnAThinRound` failed before the fix.
+
+A tester then upgraded seven real servers from `lanternwall/2`, after a crowd fell from 26 to 2. With three or four old votes the round was published, and with two it ended as *too few*.
+Without the fix, three old votes left it stuck.

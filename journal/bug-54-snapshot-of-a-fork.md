@@ -54,4 +54,7 @@ A program without the new request gives no answer, so a server that has blocks t
 `TestTwoLiarsForgeNoLandmark` and `TestASnapshotComesOnlyFromAPeerThatCompared` have the liars.
 `TestNoSnapshotOfASecondHistoryIsTakenOnceItsLandmarkIsGone` was the marked test. `internal/order/trail_test.go` has false trails, damaged ones, and the ledger that is set aside.
 `TestASnapshotThatContradictsTheLedgerIsNotTaken` fails without the comparison of ledgers. `TestALedgerThatHasLostSomethingIsOfAnotherHistory` has each of its rules.
-The ledger's tests also require that no block makes a ledger look like another history's. No real servers have played this case.
+The ledger's tests also require that no block makes a ledger look like another history's.
+
+A tester then played both cases with real servers, whose trails were deleted. One server had a member whom the others had lost. It stopped, where the program before this fix took their snapshot.
+Another was away during expiries, removals, a suspension and changes of quota, and came back. But the comparison caused [bug 260](bug-260-false-fork-after-an-upgrade.md).
