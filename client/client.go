@@ -112,6 +112,7 @@ type Client struct {
 
 	started        atomic.Bool
 	sent, received atomic.Int64
+	recent         atomic.Pointer[Recent] // nil unless the posts are kept
 
 	lostOutbox bool // the folder had none at Open
 
@@ -229,6 +230,7 @@ func (c *Client) runSession(ctx context.Context, resume uint64, newEra bool) uin
 		Federation: c.fed, Enrolment: c.id.Enrolment, Key: c.id.Key, Network: n, Queue: q, Filled: q.filled,
 		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: resume, NewEra: newEra, Reads: c.id.Reads,
 		Inherited: c.state.Inherited, LostOutbox: c.lostOutbox && !newEra, BegunAnew: c.state.BegunAnew && !c.lostOutbox,
+		Lacking: c.lacking(),
 	}
 	rand.Read(cfg.Seed[:])
 	if hooks.Seed != nil {

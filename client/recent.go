@@ -1,6 +1,9 @@
 package client
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -20,22 +23,43 @@ type Recent struct {
 	mu      sync.Mutex
 	ring    recent.Ring
 	unsaved []int // the pages that have changed since their last write, oldest change first
+	unread  error // is set if a page could not be read. Nothing is written then, since the page may be sound
 }
+
+// ErrRecentUnread is returned, with a usable [Recent], if the disk failed to read some of the kept posts.
+var ErrRecentUnread = errors.New("some kept posts cannot be read, so new ones are kept only until the client stops")
 
 // Recent opens the posts kept in the folder. Call it once. A file that is missing
 // or corrupt is made anew, so the folder has its full size from the start.
+// Call it before [Client.Run], which then searches again for the texts that the kept rounds lack.
 func (c *Client) Recent() (*Recent, error) {
 	r := &Recent{client: c}
 	var lost []int
 	for i := range recent.Pages {
-		file, _ := c.folder.ReadFile(folder.RecentFile(i))
+		file, err := c.folder.ReadFile(folder.RecentFile(i))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, folder.ErrStorageDamaged) {
+			r.unread = fmt.Errorf("%w (%w): start it again, and delete the file %s if this goes on", ErrRecentUnread, err, folder.RecentFile(i))
+		}
 		if snapshot, err := c.id.OpenRecent(file); err == nil {
 			r.ring.Load(i, snapshot)
 		} else {
 			lost = append(lost, i)
 		}
 	}
+	c.recent.Store(r)
 	return r, r.write(lost)
+}
+
+// lacking returns the kept rounds that have a withheld post.
+func (c *Client) lacking() (rounds []uint64) {
+	if r := c.recent.Load(); r != nil {
+		for _, kept := range r.Since(0) {
+			if slices.Contains(kept.Texts, "") {
+				rounds = append(rounds, kept.Number)
+			}
+		}
+	}
+	return rounds
 }
 
 // Add keeps the record of a [Verified] event.
@@ -62,6 +86,9 @@ func (r *Recent) Fill(round *record.Record) error {
 // write also writes the pages that failed before. It stops at a failure, so that the folder lacks
 // only the newest rounds, and Skip can tell.
 func (r *Recent) write(pages []int) error {
+	if r.unread != nil {
+		return r.unread
+	}
 	for _, i := range pages {
 		if !slices.Contains(r.unsaved, i) {
 			r.unsaved = append(r.unsaved, i)

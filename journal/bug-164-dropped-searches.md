@@ -14,7 +14,7 @@ Further searches wait for a place. A waiting search keeps only its round's numbe
 
 ## Cost
 
-A round whose text no server has holds its place for about 31 periods, and can delay those that wait. A restart still ends all searches.
+A round whose text no server has holds its place for about 31 periods, and can delay those that wait. A restart still ended all searches, until [bug 268](bug-268-searches-after-a-restart.md).
 
 ## Test
 

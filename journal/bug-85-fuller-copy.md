@@ -14,7 +14,7 @@ A tester suspected it by reading, and the test below showed it. A reader that re
 
 ## Cost
 
-None. A restart still ends the search for a text that is older than the two rounds which are verified again.
+None. A restart still ended the search for an older text, until [bug 268](bug-268-searches-after-a-restart.md).
 
 ## Test
 

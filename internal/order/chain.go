@@ -81,7 +81,7 @@ func newChain(cfg Config, app App) (*chain, error) {
 		return nil, err
 	}
 	return &chain{cfg: cfg, app: app, chainID: state.ChainID, validators: state.Validators.Copy(),
-		disk: &disk{dir: cfg.Dir}, progress: progress{cfg: &cfg}, state: state}, nil
+		disk: &disk{dir: cfg.Dir, earlier: cfg.Earlier}, progress: progress{cfg: &cfg}, state: state}, nil
 }
 
 func (c *chain) head() head {

@@ -57,5 +57,10 @@ func TestCorruptionIsReportedAndATornEndIsNot(t *testing.T) {
 	check("a block's length", flip(d.path(0), firstBlock), "after block 0 are missing")
 	check("a segment cut short", func() { os.Truncate(d.path(0), int64(firstBlock)) }, "after block 0 are missing")
 	check("no segment", func() { os.Remove(d.path(0)) }, "after block 0 are missing")
+	first := must.Get(New(c.configs[0], nil)).chain
+	first.state.ChainID, c.configs[0].Earlier = chainID([32]byte{7}), [][32]byte{{7}}
+	earlier := spool.Plain.Frame(nil, (&snapshot{state: first.state}).body(), commitBytes(nil))
+	check("an earlier era's segment in its place", func() { os.WriteFile(d.path(0), earlier, 0o600) }, "earlier era")
+	check("an earlier era's longer log", func() { os.WriteFile(d.path(5000), earlier, 0o600) }, "earlier era")
 	check("the votes", flip(walPath(d.dir), 10), "engine/wal")
 }

@@ -32,7 +32,8 @@ const (
 // Writes are queued, and stay queued until a flush succeeds, so a full disk
 // loses nothing.
 type disk struct {
-	dir string
+	dir     string
+	earlier [][32]byte // as in Config
 
 	// These belong to the chain's writer.
 	queue []pendingWrite
@@ -176,6 +177,9 @@ func (d *disk) load(
 		if !bodyOK || !commitOK {
 			reportCorruption("the snapshot in " + f.Name() + " fails its checksum")
 			continue
+		} else if d.isEarlier(body, commit) {
+			reportCorruption(f.Name() + " is of an earlier era")
+			continue
 		}
 		snapshots = slices.Insert(snapshots, 0, snapshotInfo{height, uint32(len(body)), sha256.Sum256(body)})
 		if len(snapshots) > 1 {
@@ -193,6 +197,13 @@ func (d *disk) load(
 	}
 	d.setSnapshots(snapshots)
 	return nil
+}
+
+// isEarlier reports whether a snapshot is of an earlier log. An old copy of the folder that is
+// unpacked over the present one brings those back.
+func (d *disk) isEarlier(body, commit []byte) bool {
+	s, err := parseSnapshot(body, commit)
+	return err == nil && slices.ContainsFunc(d.earlier, func(id [32]byte) bool { return chainID(id) == s.state.ChainID })
 }
 
 // replay passes a segment's blocks to accept until a block is corrupt or refused, and leaves d.end

@@ -87,6 +87,9 @@ type Config struct {
 	Logger *slog.Logger               // default: slog.Default
 	Now    func() time.Time           // for votes' timestamps; default: time.Now
 
+	// Earlier are the IDs of the logs that Dir has held before this one. A segment of such a log counts as damage.
+	Earlier [][32]byte
+
 	// Permit is a file that is there only if this server has never signed in this log. Without it,
 	// an empty Dir counts as lost. The Log removes it once Dir has a log.
 	Permit string

@@ -10,9 +10,10 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"io/fs"
 	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/client/folder"
 )
 
 // A Slot is one file in the browser's file system.
@@ -57,7 +58,7 @@ func (v version) bytes() []byte {
 }
 
 // ErrDamaged means that a file was once written whole, and that neither slot is intact now.
-var ErrDamaged = errors.New("the browser's storage is damaged")
+var ErrDamaged = folder.ErrStorageDamaged
 
 // newest returns the latest intact version, the index of its slot, and what both slots hold.
 // v.size is the larger slot's size.

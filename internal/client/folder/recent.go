@@ -2,8 +2,12 @@ package folder
 
 import (
 	"crypto/cipher"
+	"errors"
 	"strconv"
 )
+
+// ErrStorageDamaged is how a browser's folder says that it has read a file, and found it corrupt.
+var ErrStorageDamaged = errors.New("the browser's storage is damaged")
 
 // RecentFile returns the name of one page of the posts that a reader keeps.
 func RecentFile(page int) string { return "recent" + strconv.Itoa(page) }

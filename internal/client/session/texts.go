@@ -21,9 +21,10 @@ type textFinder struct {
 	fed     *federation.Federation
 	filled  func(*record.Record) // as in Config
 
-	searches []*search // oldest first
-	waiting  []*search // for a place among those
-	requests perLink[textRequests]
+	searches  []*search // oldest first
+	waiting   []*search // for a place among those
+	inherited []uint64  // the rounds of Config.Lacking that have had no search yet
+	requests  perLink[textRequests]
 }
 
 const (
@@ -36,7 +37,7 @@ const (
 type search struct {
 	round      uint64
 	record     *record.Record // nil if the search had to wait, until a reply comes
-	withholder *peer          // the server whose copy lacked the texts
+	withholder *peer          // the server whose copy lacked the texts; nil if the search is inherited
 	toAsk      []*peer        // in this pass
 	passes     int
 	askAt      time.Time // when to ask one more server
@@ -66,6 +67,10 @@ func (t *textFinder) advance() {
 	})
 	free := min(maxSearches-len(t.searches), len(t.waiting))
 	t.searches, t.waiting = append(t.searches, t.waiting[:free]...), t.waiting[free:]
+	// Many inherited searches are hopeless, so they leave half the places to new ones.
+	for len(t.inherited) > 0 && len(t.searches) < maxSearches/2 && t.servers.entry != nil {
+		t.searches, t.inherited = append(t.searches, &search{round: t.inherited[0]}), t.inherited[1:]
+	}
 	for _, s := range t.searches {
 		if !t.clock.due(s.askAt) {
 			continue
@@ -128,7 +133,7 @@ func (t *textFinder) onUpdate(l *Link, m *wire.Update) error {
 		s.record = &fuller
 		t.filled(s.record)
 	}
-	if found {
+	if found && s.withholder != nil {
 		t.servers.demote(s.withholder) // or a liar could make the client fetch every round twice
 	}
 	if len(s.toAsk) > 0 {

@@ -145,3 +145,31 @@ func TestNoSearchIsDroppedForLaterOnes(t *testing.T) {
 		}
 	}
 }
+
+// An earlier session left more notices than there are places. No server has the texts of most.
+func TestASessionTakesUpEarlierSearchesAndLeavesRoomForNewOnes(t *testing.T) {
+	s, n, found := start(), new(textsNetwork), map[uint64]bool{}
+	s.servers.network, s.texts.filled = n, func(r *record.Record) { found[r.Number] = r.Complete() }
+	for hopeless := range uint64(2 * maxSearches) {
+		s.texts.inherited = append(s.texts.inherited, 1000+hopeless)
+	}
+	s.texts.inherited = slices.Insert(s.texts.inherited, 1, 0)
+	s.advance(time.Millisecond)
+	s.sendAllStatuses()
+	whole := update.NewSource(s.fed, s.log.Rounds[0], false).Message(nil, wire.Posts)
+	s.step(Event{Link: s.servers.entry, Message: whole})
+	if !found[0] || slices.Contains(s.servers.peers, nil) {
+		t.Errorf("it found %v, and its servers are %v", found, s.servers.peers)
+	}
+	if s.withheld(); len(s.texts.waiting) > 0 {
+		t.Error("a new search has to wait")
+	}
+}
+
+func TestEarlierSearchesWaitForAnEntry(t *testing.T) {
+	s := start()
+	s.Session = New(Config{Federation: s.fed, Confirmed: true, Reads: true, NewEra: true, Lacking: []uint64{0}, Network: s, Queue: s}, s.time)
+	if s.step(Event{}); len(s.texts.inherited) != 1 || s.links() > 0 {
+		t.Error("it searches while the servers are starting")
+	}
+}

@@ -201,7 +201,7 @@ func (m *Mirror) askForRound(ctx context.Context, reader *bulletin.Reader, next 
 	_, err := reader.Round(ctx, next)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if absent, ok := errors.AsType[*bulletin.NotPublishedError](err); ok && asked.Add(-absent.Age).After(m.complete) {
+	if absent, ok := errors.AsType[*bulletin.NotPublishedError](err); ok && since(asked.Add(-absent.Age)) < since(m.complete) {
 		m.complete = asked.Add(-absent.Age)
 	}
 	return err
@@ -210,8 +210,12 @@ func (m *Mirror) askForRound(ctx context.Context, reader *bulletin.Reader, next 
 func (m *Mirror) age() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return time.Since(m.complete)
+	return since(m.complete)
 }
+
+// since goes by whichever clock has counted more. The monotonic clock stops while the machine
+// sleeps, and the date can be set back.
+func since(t time.Time) time.Duration { return max(time.Since(t), time.Since(t.Round(0))) }
 
 func (m *Mirror) withFreshness(site web.Options) web.Options {
 	site.UpToDate, site.Age = m.upToDate, m.age
