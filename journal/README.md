@@ -97,21 +97,21 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [3](bug-03-long-height.md) | A restart in a long height deleted a server's votes |
 | [4](bug-04-lost-votes.md) | A wiped server voted again on a block that the others could decide alone |
 | [5](bug-05-stale-answers.md) | A server answered readers before it had caught up |
-| [6](bug-06-old-folder.md) | A client whose folder was restored or copied keeps its posts, and asks |
+| [6](bug-06-old-folder.md) | A client whose folder was restored or copied published a post twice |
 | [7](bug-07-folder-damage.md) | Damage to a client's folder went unnoticed |
 | [8](bug-08-era-file.md) | One damaged bit in era.toml erased a server's sound keys, seeds and votes |
 | [9](bug-09-unsound-reading.md) | `verify` passed an altered file, and `read` passed over a fork |
 | [10](bug-10-folder-syncs.md) | Some names were relied on before they were synced |
 | [11](bug-11-bisection.md) | Two servers could name a sender while a third was down |
 | [12](bug-12-forked-coin.md) | One server on a forked ledger gave two liars every sender of a round |
-| [13](bug-13-voided-post.md) | A post from a voided round goes again only on its owner's word |
+| [13](bug-13-voided-post.md) | Sending a voided round's post again could name its sender |
 | [14](bug-14-retry-round.md) | Whoever timed a record chose the round of a retry |
 | [15](bug-15-far-expiry.md) | One server's vote could end `status` and all voting |
 | [16](bug-16-key-updates.md) | A liar or a few members could use up a server's processor below the level of messages |
 | [17](bug-17-slow-subscriber.md) | A peer that read slowly kept published rounds, and their seeds, in memory |
 | [18](bug-18-forward-budget.md) | Colluding members could use up an honest entry's forwards |
 | [19](bug-19-herding.md) | One liar had a client demote all five honest servers |
-| [20](bug-20-tab-crash.md) | A browser reaches the servers by plain requests, so that none can crash its tab |
+| [20](bug-20-tab-crash.md) | One lying server could crash a browser's tab |
 | [21](bug-21-unread-replies.md) | One address could keep rounds from readers, and one liar could then hide a post |
 | [22](bug-22-web-overload.md) | One address could shut the API, and odd posts took the site over its budget |
 | [23](bug-23-retired-keys.md) | A retired server kept its keys, and said that it had overwritten them |
@@ -130,9 +130,9 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [36](bug-36-paused-clock.md) | After its machine was paused, a client said "Connected" and never took part again |
 | [37](bug-37-page-after-sleep.md) | After sleep, the page said that Lanternwall had stopped |
 | [38](bug-38-sent-shown-waiting.md) | After a restart, a post that had left was shown as waiting |
-| [39](bug-39-suspended-unsettled.md) | A suspended or removed member can settle its last rounds |
+| [39](bug-39-suspended-unsettled.md) | A suspended or removed member never learned what became of its post |
 | [40](bug-40-cancel-blocked.md) | A frozen terminal kept a post from being cancelled, and `post` could wait for ever |
-| [41](bug-41-partial-round.md) | A reader's page shows only whole rounds, and a client adds up no old trouble |
+| [41](bug-41-partial-round.md) | A reader's page showed part of a round, and a client said "stalled" for old trouble |
 | [42](bug-42-slow-reader.md) | A reader on a slow line failed or hung |
 | [43](bug-43-client-stuck.md) | A client leaked sockets, and could be stuck on old addresses or an old key |
 | [44](bug-44-damaged-file.md) | One damaged file kept a server down, and a damaged old round was never fetched again |
@@ -143,7 +143,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [49](bug-49-serving-after-partition.md) | A server said `serving` on old blocks, after a partition |
 | [50](bug-50-damaged-vote.md) | A damaged vote passed for a torn end |
 | [51](bug-51-versions.md) | Programs with different rules would have disagreed in silence |
-| [52](bug-52-head-in-offer.md) | A client shows a server no head between an offer and its body |
+| [52](bug-52-head-in-offer.md) | A client sent a head between an offer and its body |
 | [53](bug-53-votes-cut-short.md) | A file of votes that was cut short passed for a power cut |
 | [54](bug-54-snapshot-of-a-fork.md) | A snapshot of a second history replaced a true ledger |
 | [55](bug-55-late-after-power-cut.md) | After a power cut with one server silent, the others are two periods late |
@@ -158,22 +158,22 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [78](bug-78-full-disk-between-eras.md) | A disk that was full during a change of era left its operator unable to vote |
 | [79](bug-79-review-interrupted.md) | `post --kept` said "nothing was changed" after it had sent a post |
 | [80](bug-80-planted-audit.md) | Statements planted before an upgrade could split the ledger |
-| [81](bug-81-restored-after-upgrade.md) | A folder restored after the upgrade keeps its posts, and asks |
-| [82](bug-82-deleted-outbox.md) | A deleted outbox is not taken for a copied folder |
-| [83](bug-83-reader-gap.md) | A reader fetches the rounds that it missed, or names them |
-| [84](bug-84-withheld-list-cut.md) | A list of withheld posts that is cut short is refused |
-| [85](bug-85-fuller-copy.md) | A fuller copy of a kept round replaces its notices |
-| [86](bug-86-live-page.md) | An open page calls nothing the newest while its server does not |
-| [87](bug-87-mirror-moves.md) | A mirror remembers the servers that have moved |
-| [88](bug-88-other-port.md) | `status` says when a server listens on another port than it announces |
-| [89](bug-89-vote-renewal.md) | `vote` says that a vote cannot be renewed |
+| [81](bug-81-restored-after-upgrade.md) | A folder restored after the upgrade published its post twice |
+| [82](bug-82-deleted-outbox.md) | A deleted outbox was taken for a copied folder |
+| [83](bug-83-reader-gap.md) | A reader's page lacked the rounds that it had missed, and named no gap |
+| [84](bug-84-withheld-list-cut.md) | A list of withheld posts that was cut short brought posts back |
+| [85](bug-85-fuller-copy.md) | A reader kept a notice after it had a fuller copy of the round |
+| [86](bug-86-live-page.md) | An open page called old rounds the newest while its server was behind |
+| [87](bug-87-mirror-moves.md) | A mirror forgot the servers that had moved |
+| [88](bug-88-other-port.md) | `status` said "All is well" of a server that listened on another port than it announced |
+| [89](bug-89-vote-renewal.md) | `vote` implied that voting again renews a vote |
 | [90](bug-90-mended-away.md) | A few seconds of read errors made the repair erase sound rounds |
 | [93](bug-93-drip-after-outage.md) | One liar that dripped stopped `read` for good after a short outage |
 | [94](bug-94-largest-reply.md) | Two unread replies kept a larger one from other addresses |
 | [95](bug-95-web-memory.md) | Odd posts and many idle readers together take the web just over its budget |
 | [96](bug-96-earlier-mark.md) | After an upgrade, one missing server stopped the other six |
 | [97](bug-97-planted-clock-vote.md) | Two liars could keep upgraded ledgers different for ever |
-| [99](bug-99-id-on-the-page.md) | The page keeps nothing that shows which post was its owner's |
+| [99](bug-99-id-on-the-page.md) | The page kept an ID that showed which post was its owner's |
 | [100](bug-100-browser-uploads.md) | A flood of requests from a browser's address kept it out of rounds |
 | [102](bug-102-lost-forwards.md) | Lost forwards thinned a round for which all seven vouched |
 | [103](bug-103-thin-by-steps.md) | One thin round in five kept the rule on fallen crowds from applying |
@@ -198,7 +198,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [141](bug-141-two-headers.md) | A restart could lose the seeds of a client that sent two headers |
 | [142](bug-142-lapsed-budget.md) | Excluded members could get a reader disconnected |
 | [143](bug-143-entry-burst.md) | A burst of members at one entry can abort a round |
-| [145](bug-145-unaware-server.md) | Two censors can thin a round beside a server that does not know that it misses uploads |
+| [145](bug-145-unaware-server.md) | Two censors could thin a round beside a server that did not know that it missed uploads |
 | [150](bug-150-copies-in-turn.md) | Two copies of a folder published a post in two rounds in a row |
 | [151](bug-151-dead-feed.md) | A round waited for a dead connection behind a proxy |
 | [152](bug-152-lapsed-votes.md) | Votes that had lapsed counted again when the time was set back |
@@ -225,17 +225,49 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [178](bug-178-broken-character.md) | `verify` accepted a round whose text had been altered to a broken character |
 | [179](bug-179-older-identity.md) | Putting back an older `identity` file forgot the proxy |
 | [180](bug-180-copies-beside-absent.md) | Two liars beside an absent server could publish a copied folder's post twice |
-| [181](bug-181-one-lost-push.md) | One lost forward lets two liars and a member have a round given up |
+| [181](bug-181-one-lost-push.md) | One lost forward let two liars and a member have a round given up |
 | [182](bug-182-admitted-ahead.md) | One liar could publish a copied folder's post twice |
 | [185](bug-185-no-files-between-eras.md) | A server that ran out of open files during a change of era exited |
 | [186](bug-186-opener-chose-short-period.md) | A dishonest opener could found a federation with too short a period |
 | [190](bug-190-trail-of-another-era.md) | An earlier era's trail stopped an honest server as forked |
 | [195](bug-195-unnamed-header.md) | A copy that did not know its last header published a post twice |
 | [196](bug-196-erased-aside.md) | A change of era erased a ledger that was set aside |
-| [197](bug-197-copies-beside-absent.md) | Two liars beside an absent server can get two copies admitted in turn |
+| [197](bug-197-copies-beside-absent.md) | Liars beside absent servers can get two copies admitted in turn |
 | [200](bug-200-silence-after-outage.md) | Silent client ports thin the round after an outage |
 | [205](bug-205-index-and-round.md) | A lost index and one damaged round cost the texts of all later rounds |
 | [206](bug-206-unknown-gaps.md) | A round that was unreadable at a start never asked for its missing texts |
 | [207](bug-207-withheld-from-memory.md) | A post that was withheld during read errors could still be sent from memory |
 | [208](bug-208-advice-to-give-up.md) | A server that could not read its archive advised giving it up |
 | [209](bug-209-short-index-unread.md) | A read error at a start gave up the rounds beyond a short index |
+| [210](bug-210-forgotten-admissions.md) | A restart let liars publish a copied folder's post twice |
+| [211](bug-211-broken-link.md) | A link that stays broken lets two liars and a member have a round given up |
+| [212](bug-212-unnoticed-loss.md) | Two censors can thin a round if forwards are lost and too few servers notice |
+| [215](bug-215-cpu-without-files.md) | A process with no files left misread its CPU time |
+| [220](bug-220-archive-of-a-later-era.md) | A start with an old federation file overwrote the rounds of later eras |
+| [221](bug-221-cancel-in-a-restored-folder.md) | A restored folder promised too much before it had reached the servers |
+| [222](bug-222-requests-at-a-change-of-era.md) | `join` and `newsroom cancel` failed at a change of era |
+| [223](bug-223-split-votes-at-an-upgrade.md) | An upgrade could split the votes on a thin round |
+| [224](bug-224-slow-clock-named-absent.md) | A pause and a slow clock got an honest server named as absent |
+| [225](bug-225-growing-crowd.md) | A crowd that grows slowly points to the sender of an old post |
+| [226](bug-226-seized-key.md) | A seized key can prove who sent a voided post again |
+| [240](bug-240-damaged-index-entry.md) | A damaged index entry cost the last copy of a text |
+| [241](bug-241-mirror-without-a-text.md) | A mirror said that it had every round while it lacked a text |
+| [242](bug-242-replacing-lost-a-text.md) | Replacing a server by the guide lost the last copy of a text |
+| [243](bug-243-disk-error-between-eras.md) | A passing disk error at a change of era ended the server |
+| [244](bug-244-withhold-advised-deleting.md) | `withhold` advised deleting the archive after a passing disk error |
+| [245](bug-245-unread-text-called-erased.md) | `withhold` called a text erased that the disk could not read |
+| [250](bug-250-unsaved-looks-safe.md) | The page stopped saying "Saving…" before a post was saved |
+| [251](bug-251-cancel-after-sleep.md) | A post that was cancelled just after a sleep was published |
+| [252](bug-252-cancel-on-a-full-disk.md) | On a full disk, `post --cancel` said that no post was waiting |
+| [253](bug-253-clock-set-back.md) | Putting wrong clocks right could stop the log for as long as they had been wrong |
+| [254](bug-254-clock-and-certificate.md) | Over HTTPS, a wrong clock kept a client out for good |
+| [255](bug-255-proxy-page.md) | An open front page took a proxy's page for news |
+| [256](bug-256-clock-set-forward.md) | Setting the servers' clocks forward published a thin round |
+| [257](bug-257-moves-after-an-outage.md) | A reader lost servers that moved within ten minutes of an outage |
+| [258](bug-258-audited-at-shutdown.md) | A server that was stopping could audit a round that repeats a post |
+| [260](bug-260-false-fork-after-an-upgrade.md) | A server that was away over an upgrade stopped for a second history that did not exist |
+| [265](bug-265-rounds-after-a-rotted-one.md) | Withholding one post erased the sound rounds before it |
+| [266](bug-266-unread-recent-file.md) | One read error at a start erased a reader's kept posts |
+| [267](bug-267-mirror-after-sleep.md) | After its machine slept, a mirror called a published round unpublished |
+| [268](bug-268-searches-after-a-restart.md) | A restart left a reader with notices for good |
+| [269](bug-269-log-of-an-earlier-era.md) | An earlier era's copy of `data/` kept a server from starting |
