@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	refreshInterval = 10 * time.Minute // the least time between two refreshes for one outage of a server
-	recoveredAfter  = 45 * time.Second // an outage is over once the server has not failed for so long
+	refreshInterval = 10 * time.Minute // the least time between two refreshes for the same server
+	hurriedInterval = 45 * time.Second // the time between refreshes while three to six servers fail
 	refreshMinGap   = 5 * time.Second  // servers that fail together share one refresh
 )
 
@@ -37,9 +37,8 @@ func (r *Reader) url(source int) string {
 func (r *Reader) refreshAddresses(ctx context.Context, failed int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	sameOutage := time.Since(r.failedAt[failed]) < recoveredAfter
 	r.failedAt[failed] = time.Now()
-	if r.urls != nil || sameOutage && time.Since(r.refreshedFor[failed]) < refreshInterval {
+	if r.urls != nil || time.Since(r.refreshedFor[failed]) < refreshInterval && !r.losingTouch() {
 		return
 	}
 	r.refreshedFor[failed] = time.Now()
@@ -50,6 +49,18 @@ func (r *Reader) refreshAddresses(ctx context.Context, failed int) {
 	for source := range r.sources {
 		go r.learnFrom(ctx, r.url(source))
 	}
+}
+
+// losingTouch reports whether more servers fail than can be faulty, one is left to ask, and the last
+// refresh is not recent. They may have moved since an outage used up their refreshes. The caller holds mu.
+func (r *Reader) losingTouch() bool {
+	failing := 0
+	for _, at := range r.failedAt {
+		if time.Since(at) < hurriedInterval {
+			failing++
+		}
+	}
+	return federation.Faulty < failing && failing < federation.Size && time.Since(r.lastRefresh) >= hurriedInterval
 }
 
 // learnFrom takes what is new in one server's or mirror's copy of the federation's file.

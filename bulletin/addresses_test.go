@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -88,6 +90,73 @@ func moveInTurn(t *testing.T, outage time.Duration) {
 		defer cancel()
 		if _, err := r.Wait(ctx, 2); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+// Six servers move just after an outage, and the seventh minutes later.
+func TestAReaderFollowsServersThatMoveAsAnOutageEnds(t *testing.T) {
+	moveAfterOutage(t, 31, 32, 33, 34, 35, 36, 180)
+}
+
+func TestAReaderFollowsServersThatMoveQuicklyOnceAnOutageIsOver(t *testing.T) {
+	moveAfterOutage(t, 120, 126, 132, 138, 144, 150, 156)
+}
+
+// moveAfterOutage has all seven down for 30 s. Each moves at the second that is given for it.
+func moveAfterOutage(t *testing.T, seconds ...int) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTestServers(t, 3)
+		files := []*federationtest.Federation{w.log.Federation}
+		for n := 1; n <= federation.Size; n++ {
+			files = append(files, files[n-1].Moved(n, federationtest.Addresses{URL: fmt.Sprintf("http://new%d.example", n)}))
+		}
+		began, r := time.Now(), bulletin.NewReader(files[0].Federation)
+		r.Transport = transport(func(r *http.Request) (*http.Response, error) {
+			now, isFile := int(time.Since(began)/time.Second), r.URL.Path == "/federation.toml"
+			moved, _ := slices.BinarySearch(seconds, now)
+			isHere := func(s federation.ServerCard) bool { return s.URL == "http://"+r.URL.Host }
+			switch {
+			case now < 30 || !slices.ContainsFunc(files[moved].Servers[:], isHere):
+				return nil, errors.New("refused")
+			case isFile:
+				return respond(http.StatusOK, bytes.NewReader(files[moved].Marshal()))
+			case moved < federation.Size:
+				return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody, Header: http.Header{"Lanternwall-Age": {"0"}}}, nil
+			}
+			return honest(w, r)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
+		defer cancel()
+		if _, err := r.Wait(ctx, 2); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// In two minutes, two servers that fail cause one refresh, and three cause one every 45 s.
+func TestAReaderHurriesOnlyWhileThreeServersFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fed := newTestServers(t, 1).log.Federation.Federation
+		for down, want := range map[int]int32{2: 1 * federation.Size, 3: 3 * federation.Size} {
+			var asked atomic.Int32
+			r := bulletin.NewReader(fed)
+			r.Transport = transport(func(r *http.Request) (*http.Response, error) {
+				if r.URL.Path == "/federation.toml" {
+					asked.Add(1)
+				}
+				if slices.ContainsFunc(fed.Servers[:down], func(s federation.ServerCard) bool { return s.URL == "http://"+r.URL.Host }) {
+					return nil, errors.New("refused")
+				}
+				return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody, Header: http.Header{"Lanternwall-Age": {"0"}}}, nil
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			r.Wait(ctx, 1)
+			cancel()
+			synctest.Wait()
+			if asked.Load() != want {
+				t.Errorf("with %d down, it asked %d times, want %d", down, asked.Load(), want)
+			}
 		}
 	})
 }

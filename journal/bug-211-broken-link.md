@@ -26,3 +26,5 @@ Nothing was changed for this bug.
 ## Test
 
 `TestABrokenLinkDoesNotLetLiarsAbortARound` is marked `broken-link`. `TestLiarsAndMembersCannotAbortARoundByWhoIsAbsent` has such members and liars with no loss.
+
+A reader who did not rename it compared it with `TestOneLostPushDoesNotLetLiarsAbortARound`. Only its name, comment and mark differ, and it still fails because the round is given up.

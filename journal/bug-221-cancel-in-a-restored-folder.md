@@ -23,3 +23,5 @@ Whoever cancels after a restart or a reload reads one more sentence. The four tr
 ## Test
 
 `TestCancellingInARestoredFolderDoesNotPromiseThatThePostStaysOut` failed before the fix.
+
+A tester of the fix had a real client publish a post, restored its folder, and cancelled with no connection. The page and `post --cancel` both warned of the other copy.

@@ -20,3 +20,6 @@ None.
 ## Test
 
 `TestThePageSaysWhenItIsTooLateToCancel` has a new case, and `TestAPostThatIsNotSavedIsNotSaidToGoAgain` has the full disk. Both failed before the fix.
+
+A tester of the fix ran the first cases again, in Chromium. Seven late posts outlasted a reload or a killed browser, and each was published once.
+On a full disk the page said "Saving…" for five rounds, and `post` reported no retry.

@@ -21,3 +21,5 @@ None.
 ## Test
 
 `TestAPostThatIsCancelledJustAfterASleepStaysOut` failed before the fix.
+
+A tester of the fix ran the first case again. Cancel was pressed 24 times after a sleep, and no such post was published.

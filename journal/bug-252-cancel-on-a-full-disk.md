@@ -20,3 +20,6 @@ None.
 ## Test
 
 `TestAPostCountsAsWaitingUntilTheFolderHasLostIt` failed before the fix.
+
+A tester of the fix ran the first case again. The second `post --cancel` said "cancelling" too, and so did the page after a reload. Once there was room, the page said "Cancelled".
+A client that is stopped before then still publishes the post at its next start. That is why both say to leave it running.

@@ -16,8 +16,14 @@ A browser makes its own checks, and says that its clock is wrong. `read` and `mi
 
 ## Cost
 
-Someone on the path with an expired certificate for a server's name can take off the outer layer. They then see what anyone sees of a client port.
+Someone on the path with an expired certificate for a server's name can take off the outer layer. So can someone with the key of an expired authority.
+They then see what anyone sees of a client port, and the request for the federation's file.
 
 ## Test
 
 `TestAWrongClockDoesNotKeepAClientOutOfTheTunnel` failed before the fix. It also shows that another name and an unknown signer are still refused.
+
+A tester of the fix ran the first case again, behind nginx. Clients that were a day or a year wrong joined, or published with `--websocket`.
+A SOCKS proxy then took off the outer layer. It could do so with an expired certificate, a future one, or one from an expired authority.
+It could not with another name, an unknown signer, a signer that is no authority, or a certificate for clients only.
+With the layer off, an altered federation file was refused, and so were tunnels that led to the wrong server.

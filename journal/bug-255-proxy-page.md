@@ -20,3 +20,5 @@ None.
 ## Test
 
 `TestAnOpenPageCallsNothingNewestOnAProxysWord` failed before the fix.
+
+A tester of the fix ran both cases again. The heading had changed after 50 s, and stayed so for 41 rounds. It came back when the proxy's own page went away.

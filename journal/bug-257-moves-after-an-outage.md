@@ -10,12 +10,15 @@ A reader looks for new addresses once in ten minutes for each server that fails.
 
 ## Fix
 
-The limit is for one outage of a server. One that has not failed for 45 s starts afresh.
+At first, a server that had not failed for 45 s started afresh. That missed servers that move during their outage, so [bug 278's rule](bug-278-moves-during-outage.md) has replaced it.
 
 ## Cost
 
-A server that fails now and then can make each reader fetch seven small files every 45 s, and not every ten minutes.
+That of bug 278.
 
 ## Test
 
 `TestAReaderFollowsServersThatMoveSoonAfterAnOutage` failed before the fix.
+
+A tester of the fix ran the first case again, and the reader followed. It did with the later rule too.
+The test shares `moveInTurn` with `TestAReaderFollowsServersThatMoveOneAfterAnother`. The tester found that older test as strict as before: with no outage, its script is the same.
