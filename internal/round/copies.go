@@ -38,6 +38,7 @@ func (r *Round) saveAdmissions() error {
 }
 
 // includesCopy reports whether any of the headers may not follow its client's admission to the round before.
+// A contribution does not count. It has no post, and holders that have restarted cannot refuse it.
 func (r *Round) includesCopy(held []*Holding) (copied bool) {
 	buckets := r.bucketsBefore
 	r.Unlocked(func() {
@@ -49,7 +50,8 @@ func (r *Round) includesCopy(held []*Holding) (copied bool) {
 		}
 		copied = slices.ContainsFunc(held, func(h *Holding) bool {
 			name, admitted := before[h.Header.Client]
-			return admitted && !h.Header.MayFollow(name)
+			_, contribution := receipt.ContributorOf(h.Header.Client)
+			return admitted && !contribution && !h.Header.MayFollow(name)
 		})
 	})
 	return copied
