@@ -46,7 +46,7 @@ type file interface {
 	io.WriterAt
 	io.Seeker
 	io.Closer
-	Sync() error
+	durable.Syncer
 	Truncate(size int64) error
 }
 
@@ -117,7 +117,7 @@ func (a *Archive) load() error {
 		return err
 	}
 	// What a killed process wrote may still be only in the page cache.
-	return errors.Join(a.findGaps(), a.rounds.Sync(), a.index.Sync(), durable.SyncDir(a.dir))
+	return errors.Join(a.findGaps(), durable.Sync(a.rounds), durable.Sync(a.index), durable.SyncDir(a.dir))
 }
 
 // passUnread puts the end of "rounds" after the rounds that could not be read, so that nothing is written
@@ -330,5 +330,5 @@ func writeSynced(f file, b []byte, offset int64) error {
 	if _, err := f.WriteAt(b, offset); err != nil {
 		return err
 	}
-	return f.Sync()
+	return durable.Sync(f)
 }

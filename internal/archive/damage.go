@@ -134,7 +134,10 @@ func (a *Archive) withholdDamaged(n uint64, unreadable bool) error {
 // sound copy. Taking texts and erasing both go by it, so nothing is erased that was not searched.
 // The part has no other sound round. If a read fails, only the round's own index entry can vouch for that.
 func (a *Archive) locate(n uint64) (own original, unreadable bool, err error) {
-	if own.offset, own.end, err = a.extent(n); err != nil {
+	e, indexErr := a.readIndex(n) // once, since a failing disk may answer differently the next time
+	if indexErr == nil {
+		own.offset, own.end = e.Offset, e.end()
+	} else if own.offset, own.end, err = a.extent(n); err != nil {
 		return original{}, true, err
 	}
 	rounds := &watchedReader{ReaderAt: io.NewSectionReader(a.rounds, 0, own.end)}
@@ -148,7 +151,7 @@ func (a *Archive) locate(n uint64) (own original, unreadable bool, err error) {
 			own.end = min(own.end, o.offset)
 		}
 	}
-	if _, indexErr := a.readIndex(n); indexErr != nil {
+	if indexErr != nil {
 		err = rounds.err
 	}
 	return own, rounds.err != nil, err

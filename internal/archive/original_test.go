@@ -102,3 +102,39 @@ func TestAPartThatCannotBeSearchedIsNotErased(t *testing.T) {
 		t.Errorf("it overwrote the next round: %v", err)
 	}
 }
+
+// A returningFile fails every read until back is set.
+type returningFile struct {
+	*os.File
+	back *bool
+}
+
+func (f returningFile) ReadAt(b []byte, at int64) (int, error) {
+	if !*f.back {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(b, at)
+}
+
+// A searchEndingFile sets searched at the first search, which fails.
+type searchEndingFile struct {
+	unsearchableFile
+	searched *bool
+}
+
+func (f searchEndingFile) ReadAt(b []byte, at int64) (int, error) {
+	*f.searched = *f.searched || cap(b) > searchBlock
+	return f.unsearchableFile.ReadAt(b, at)
+}
+
+// The index cannot be read when the part is chosen. It comes back just as the search of that part fails.
+func TestAnIndexThatComesBackVouchesForNoWiderPart(t *testing.T) {
+	dir := t.TempDir()
+	fill(t, open(t, dir), postsLog(5).Rounds)
+	a, searched := harms["a bit of the round"](t, dir), new(bool)
+	a.index = returningFile{a.index.(*os.File), searched}
+	a.rounds = searchEndingFile{unsearchableFile{a.rounds.(*os.File)}, searched}
+	if err := a.eraseOriginal(1); !onDisk(dir, "worse 2") {
+		t.Errorf("it overwrote the next round: %v", err)
+	}
+}

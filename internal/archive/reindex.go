@@ -18,7 +18,7 @@ import (
 // them, or lacks their era. A damaged round between them gets no index entry, and is mended like any other.
 func (a *Archive) reindex() error {
 	size, err := a.rounds.Seek(0, io.SeekEnd)
-	if err := cmp.Or(err, a.rounds.Sync()); err != nil { // an entry must not reach the disk before its round
+	if err := cmp.Or(err, durable.Sync(a.rounds)); err != nil { // an entry must not reach the disk before its round
 		return err
 	}
 	rounds := &watchedReader{ReaderAt: io.NewSectionReader(a.rounds, 0, size)}

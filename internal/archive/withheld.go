@@ -289,7 +289,7 @@ func (a *Archive) eraseOriginal(n uint64) error {
 			}
 		}
 	}
-	return cmp.Or(writeErr, a.rounds.Truncate(a.roundsEnd), a.rounds.Sync())
+	return cmp.Or(writeErr, a.rounds.Truncate(a.roundsEnd), durable.Sync(a.rounds))
 }
 
 // blocks yields the offset of each of the disk's blocks in a range of a file, with zeros of its length.
@@ -390,6 +390,10 @@ func Peek(dir string, n uint64) (r *record.Round, originalErased bool, err error
 	}
 	if r, err = a.readRound(n); err != nil {
 		return nil, false, fmt.Errorf("cannot read the archive in %s: %w", dir, err)
+	}
+	// The zeros may not have been synced yet. If that fails, the text comes back.
+	if originalErased, err = a.originalErased(n); !originalErased || durable.SyncDir(rounds.Name()) != nil {
+		return r, false, err
 	}
 	originalErased, err = a.originalErased(n)
 	return r, originalErased, err

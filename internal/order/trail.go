@@ -88,5 +88,18 @@ func Erase(dir string) error {
 			return err
 		}
 	}
+	// The note of lost votes goes last. Without it, what a failure leaves would pass for a log with all its votes.
+	files, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, f := range files {
+		if f.Name() != lostFile {
+			err = errors.Join(err, durable.Remove(filepath.Join(dir, f.Name())))
+		}
+	}
+	if err != nil {
+		return err
+	}
 	return durable.Remove(dir)
 }
