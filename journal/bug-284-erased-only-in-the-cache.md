@@ -21,4 +21,4 @@ One more sync for each command.
 ## Test
 
 `TestZerosWhoseSyncFailedDoNotCountAsErased` failed before the fix. In the tester's run the command now fails while the disk does, and the server erases the text afterwards.
-Only that run tests the command's own sync.
+`TestZerosThatCannotBeSyncedDoNotCountAsErased` fails without the command's own sync.

@@ -3,6 +3,7 @@ package archive
 import (
 	"io"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"unsafe"
@@ -92,5 +93,17 @@ func TestZerosWhoseSyncFailedDoNotCountAsErased(t *testing.T) {
 	check(t, a.Withhold(Withheld{{1, 2}: "why"}))
 	if _, erased, _ := Peek(dir, 1); !erased {
 		t.Error("the second try has not erased it")
+	}
+}
+
+func TestZerosThatCannotBeSyncedDoNotCountAsErased(t *testing.T) {
+	dir := t.TempDir()
+	a, rounds := open(t, dir), filepath.Join(dir, "rounds")
+	fill(t, a, postsLog(2).Rounds)
+	check(t, a.Withhold(Withheld{{1, 2}: "why"}))
+	check(t, os.Remove(rounds))
+	check(t, os.Symlink("/dev/zero", rounds)) // which refuses a sync
+	if _, erased, err := Peek(dir, 1); erased || err != nil {
+		t.Errorf("erased: %v, error: %v", erased, err)
 	}
 }
