@@ -216,17 +216,24 @@ func testWithRealServers(t *testing.T, n *localnet.Net, plain int) {
 	})
 
 	t.Run("a restored folder keeps its post", func(t *testing.T) {
-		// It is sent no digests of a round that it has not used, so only the servers can tell it of the copy.
-		s := &source{t: t}
-		must.Get(0, client.Join(t.Context(), client.Config{Folder: &s.Memory}, n.Invite(21).String()))
-		s.publishAndRestore()
-		eventually(t, "the post kept", func() bool {
-			queue := s.Waiting()
-			if len(queue) == 0 {
-				t.Fatal("it was published again")
+		// Only the servers can tell it of the copy, unless one has yet to publish that round. The client then
+		// fetches the round's digests, and may find its post there first. That proves nothing here, so another tries.
+		for serial, kept := uint32(21), false; !kept; serial++ {
+			if serial > 30 {
+				t.Fatal("no post was kept")
 			}
-			return queue[0].Kept == client.Copied
-		})
+			s := &source{t: t}
+			must.Get(0, client.Join(t.Context(), client.Config{Folder: &s.Memory}, n.Invite(serial).String()))
+			id, first := s.publishAndRestore()
+			eventually(t, "the post kept or gone", func() bool {
+				queue := s.Waiting()
+				kept = len(queue) > 0 && queue[0].Kept == client.Copied
+				return kept || len(queue) == 0
+			})
+			if s.stop(); len(s.Waiting()) == 0 && s.published[id] != first {
+				t.Fatalf("it was published in round %d, and again in round %d", first, s.published[id])
+			}
+		}
 	})
 
 	t.Run("a restored reader keeps or recognises its post", func(t *testing.T) {
