@@ -26,7 +26,24 @@ An earlier attempt gave the try back when a round aborted as too few. That did n
 A client that gets no receipt dials up to four more servers in every round, and not just in the first.
 `TestOverloadedServersAreNotBuriedInHandshakes` allows eight handshakes a round. Its worst case rose from 6.5 to 7.5.
 
-The drills `starved`, `starve` and `starve-restart` passed with the fix. The run with real servers behind proxies was not repeated.
+The drills `starved`, `starve` and `starve-restart` passed with the fix.
+
+That test has only servers that decline. If all seven ignore offers, or answer a period late, a client makes 8.1 handshakes a round. It made 4.5 before. No test bounds that number.
+
+## Checked by a tester
+
+The run with real servers behind proxies was repeated at 237b196. The servers were the same for both kinds of client.
+
+| 150 clients | of 1f161f6 | with the fix |
+| --- | --- | --- |
+| let in beside five silent ports, after one silent round | 145 | 150 |
+| the same, after two silent rounds | 121 | 150 |
+| dials in the first and the second silent round | 900 and 500 | 900 and 900 |
+| dials in each of two rounds with two silent ports | 104 and 112 | 112 and 118 |
+
+So an outage costs six dials a client in each round, and the number did not grow in the second.
+
+Two liars gain nothing from the fix. In virtual time, a client's first two servers took every pair of nine behaviours, for 3,888 rounds in all. The handshakes were exactly as many as before the fix, and no round was missed.
 
 ## Test
 

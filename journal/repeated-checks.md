@@ -97,6 +97,16 @@ A reader who wrote none of these changes judged them.
 
 The last three rows are from reading, and describe 1f161f6.
 
+## Tests that were changed after 1f161f6
+
+A tester who wrote none of these changes judged them.
+
+| change | as strict as before? |
+| --- | --- |
+| [Bug 200](bug-200-silence-after-outage.md): a client asks every server once in each round that it misses | Yes. It drops only the demand that was the bug. It fails if the client does not ask the rest, or asks one server twice. The old test allowed the latter |
+| Bug 205: the archive's test gets only the damaged round | Stricter. It fails if the search stops at the damage |
+| `TestRealServersAdmitAClientBesideAnAbsentServer` is new | It fails if no server can be named absent. It passed six times of six on full cores, and did not skip. It skips if its round stalls, so it would not show a bug that only stalls that round |
+
 ## Explained later
 
 - With two servers killed beside a liar, one round lacked 89 of 600 clients. Later runs lacked 78 and 139. That is what is left of thin rounds: under a quarter is missing, so the round is opened.
