@@ -265,9 +265,18 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [256](bug-256-clock-set-forward.md) | Setting the servers' clocks forward published a thin round |
 | [257](bug-257-moves-after-an-outage.md) | A reader lost servers that moved within ten minutes of an outage |
 | [258](bug-258-audited-at-shutdown.md) | A server that was stopping could audit a round that repeats a post |
+| [259](bug-259-restored-folder-test.md) | A test took a recognised post for a repeated one |
 | [260](bug-260-false-fork-after-an-upgrade.md) | A server that was away over an upgrade stopped for a second history that did not exist |
 | [265](bug-265-rounds-after-a-rotted-one.md) | Withholding one post erased the sound rounds before it |
 | [266](bug-266-unread-recent-file.md) | One read error at a start erased a reader's kept posts |
 | [267](bug-267-mirror-after-sleep.md) | After its machine slept, a mirror called a published round unpublished |
 | [268](bug-268-searches-after-a-restart.md) | A restart left a reader with notices for good |
 | [269](bug-269-log-of-an-earlier-era.md) | An earlier era's copy of `data/` kept a server from starting |
+| [273](bug-273-second-clock-step.md) | A second step of the servers' clocks published thin rounds |
+| [274](bug-274-contribution-as-copy.md) | One liar's contribution could have a round given up after a restart |
+| [278](bug-278-moves-during-outage.md) | A reader lost servers that moved during an outage |
+| [283](bug-283-failed-sync-taken-for-saved.md) | A round whose sync had failed was taken for saved |
+| [284](bug-284-erased-only-in-the-cache.md) | `withhold` called a text erased that only the cache had lost |
+| [285](bug-285-lost-votes-forgotten-at-an-era.md) | A disk error at a change of era made a server forget that it had lost votes |
+| [286](bug-286-index-read-twice.md) | An index that came back could have a sound round overwritten |
+| [287](bug-287-stale-vote.md) | After a short pause, `vote` said that there was nothing to vote on |

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -20,6 +21,12 @@ func VoteOnNewsroom(ctx context.Context, home, newsroom string, change func(*led
 	if err != nil {
 		return "", err
 	}
+	return v.voteOnNewsroom(ctx, newsroom, change, v.status.Time)
+}
+
+// voteOnNewsroom says that there is nothing to vote on only by a ledger that is as new as the question.
+// A server that was paused for a moment does not know that it is behind.
+func (v voter) voteOnNewsroom(ctx context.Context, newsroom string, change func(*ledger.NewsroomVote), asked time.Time) (string, error) {
 	motion, err := draftNewsroomVote(v.status.Newsrooms, newsroom)
 	if err != nil {
 		return "", err
@@ -30,6 +37,12 @@ func VoteOnNewsroom(ctx context.Context, home, newsroom string, change func(*led
 		return "", fmt.Errorf("the quota must be from 0 to %d", federation.MaxQuota)
 	}
 	if motion.SameMotion(before) {
+		if v.status.LedgerTime.Before(asked) {
+			if v.status, err = v.statusAsOf(ctx, asked); err != nil {
+				return "", err
+			}
+			return v.voteOnNewsroom(ctx, newsroom, change, asked)
+		}
 		return fmt.Sprintf("Nothing to vote on: %s already has %s.", motion.Name, describeQuota(motion)), nil
 	}
 	motion.Expires = v.expiry()

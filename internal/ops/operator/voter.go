@@ -56,6 +56,16 @@ func (v voter) checkReady() error {
 		v.status.State)
 }
 
+// statusAsOf waits until the server has applied a block of that time, or a later one.
+func (v voter) statusAsOf(ctx context.Context, t time.Time) (*health.Status, error) {
+	for deadline := time.Now().Add(voteTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if status, err := v.private.Status(ctx); err != nil || !status.LedgerTime.Before(t) {
+			return status, err
+		}
+	}
+	return nil, errors.New("this server's log is behind its clock, so it cannot tell whether a vote is needed: see `lanternwall status`")
+}
+
 // expiry returns when a vote that is cast now should expire.
 func (v voter) expiry() time.Time {
 	return time.UnixMilli(v.status.Time.Add(voteLifetime).UnixMilli() + v.status.VoteLead)

@@ -57,6 +57,8 @@ type Status struct {
 
 	LogAheadSeconds int64 `json:"log_ahead_seconds,omitempty"` // of this server's clock, if that is over ledger.MaxClockLead
 
+	LedgerTime time.Time `json:"ledger_time,omitzero"` // of the last block applied
+
 	// VoteLead is how many milliseconds a vote's expiry must be put later, once the ledger's time has been set back.
 	VoteLead int64 `json:"vote_lead_ms,omitempty"`
 
