@@ -31,3 +31,18 @@ func TestErasingALogForgetsItsLostVotesLast(t *testing.T) {
 		t.Errorf("it removed %d of 20 segments before the note of lost votes", n)
 	}
 }
+
+// An operator may keep the log on another disk, in a folder that has other files too.
+func TestErasingALogFollowsNoLink(t *testing.T) {
+	elsewhere, dir := t.TempDir(), filepath.Join(t.TempDir(), "log")
+	other := filepath.Join(elsewhere, "other")
+	must.Get(0, os.WriteFile(other, nil, 0o600))
+	must.Get(0, os.Symlink(elsewhere, dir))
+	must.Get(0, Erase(dir))
+	if _, err := os.Stat(other); err != nil {
+		t.Errorf("a file that is not the log's is gone: %v", err)
+	}
+	if _, err := os.Lstat(dir); err == nil {
+		t.Error("the old log is still in use")
+	}
+}

@@ -88,6 +88,10 @@ func Erase(dir string) error {
 			return err
 		}
 	}
+	// A link goes in one step. The folder that it leads to may have files that are not the log's.
+	if _, err := os.Readlink(dir); err == nil {
+		return durable.Remove(dir)
+	}
 	// The note of lost votes goes last. Without it, what a failure leaves would pass for a log with all its votes.
 	files, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
