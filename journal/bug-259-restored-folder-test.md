@@ -20,3 +20,5 @@ None.
 ## Test
 
 The same case. Nothing in the client changed.
+
+A second reader found it weaker in one way. A client could send its post again, and then recognise it in the first round. So the case now also fails if the post is sent at all.

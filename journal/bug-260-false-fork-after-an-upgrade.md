@@ -25,3 +25,5 @@ It could still stop falsely at a later absence, if its peers had lost their trai
 ## Test
 
 `TestAnOlderProgramsSnapshotMayLackAnAdmission` failed before the fix. `TestALedgerThatHasLostSomethingIsOfAnotherHistory` now upgrades its ledger first, and has the same cases.
+
+Each block of the ledger's tests is also checked with `Continues`. The fix took admissions out of that check wherever a test makes no upgrade. A second reader found that, and they are checked again.

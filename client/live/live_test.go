@@ -41,6 +41,7 @@ type source struct {
 
 	mu        sync.Mutex
 	published map[client.PostID]uint64
+	sent      bool                // a post has gone into a table in this run
 	texts     []string            // of every round verified
 	did       map[uint64][]string // by round: each write to disk and, for each upload, its messages
 	synced    []string            // since the last offer
@@ -94,12 +95,14 @@ func (c *recordingConn) Send(m wire.Message) error {
 }
 
 func (s *source) run(cfg client.Config) {
-	s.published, s.did = map[client.PostID]uint64{}, map[uint64][]string{}
+	s.published, s.sent, s.did = map[client.PostID]uint64{}, false, map[uint64][]string{}
 	cfg.Folder, cfg.OnEvent = s, func(e client.Event) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if e.Kind == client.Published {
 			s.published[e.Post] = e.Round
+		} else if e.Kind == client.Sent {
+			s.sent = true
 		} else if e.Kind == client.Verified {
 			for _, p := range e.Record.Posts {
 				s.texts = append(s.texts, p.Text)
@@ -232,6 +235,9 @@ func testWithRealServers(t *testing.T, n *localnet.Net, plain int) {
 			})
 			if s.stop(); len(s.Waiting()) == 0 && s.published[id] != first {
 				t.Fatalf("it was published in round %d, and again in round %d", first, s.published[id])
+			}
+			if s.sent { // recognising it afterwards would not call it back
+				t.Fatal("it was sent again")
 			}
 		}
 	})

@@ -79,6 +79,10 @@ func (w *testLedger) Apply(blockTime time.Time, statements []Signed) {
 	if w.Ledger.Apply(blockTime, statements); !w.Continues(&before) {
 		w.t.Error("the ledger does not continue itself")
 	}
+	// Continues compares these only after an upgrade, which most tests leave out.
+	if !continuesEach(w.clients, before.clients, client.keepsAdmission) {
+		w.t.Error("the ledger has undone an admission")
+	}
 }
 
 func (w *testLedger) round(n uint64) View {
