@@ -24,7 +24,7 @@ func VoteOnNewsroom(ctx context.Context, home, newsroom string, change func(*led
 	return v.voteOnNewsroom(ctx, newsroom, change, v.status.Time)
 }
 
-// voteOnNewsroom says that there is nothing to vote on only by a ledger that is as new as the question.
+// voteOnNewsroom decides to send no vote only by a ledger that is as new as the question.
 // A server that was paused for a moment does not know that it is behind.
 func (v voter) voteOnNewsroom(ctx context.Context, newsroom string, change func(*ledger.NewsroomVote), asked time.Time) (string, error) {
 	motion, err := draftNewsroomVote(v.status.Newsrooms, newsroom)
@@ -36,13 +36,14 @@ func (v voter) voteOnNewsroom(ctx context.Context, newsroom string, change func(
 	if motion.Quota < 0 || motion.Quota > federation.MaxQuota {
 		return "", fmt.Errorf("the quota must be from 0 to %d", federation.MaxQuota)
 	}
-	if motion.SameMotion(before) {
-		if v.status.LedgerTime.Before(asked) {
-			if v.status, err = v.statusAsOf(ctx, asked); err != nil {
-				return "", err
-			}
-			return v.voteOnNewsroom(ctx, newsroom, change, asked)
+	_, hasVoted := newsroomProgress(v.status, motion)
+	if (hasVoted || motion.SameMotion(before)) && v.status.LedgerTime.Before(asked) {
+		if v.status, err = v.statusAsOf(ctx, asked); err != nil {
+			return "", err
 		}
+		return v.voteOnNewsroom(ctx, newsroom, change, asked)
+	}
+	if motion.SameMotion(before) {
 		return fmt.Sprintf("Nothing to vote on: %s already has %s.", motion.Name, describeQuota(motion)), nil
 	}
 	motion.Expires = v.expiry()
