@@ -280,3 +280,5 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [285](bug-285-lost-votes-forgotten-at-an-era.md) | A disk error at a change of era made a server forget that it had lost votes |
 | [286](bug-286-index-read-twice.md) | An index that came back could have a sound round overwritten |
 | [287](bug-287-stale-vote.md) | After a short pause, `vote` said that there was nothing to vote on |
+| [292](bug-292-erasing-through-a-link.md) | A change of era emptied the folder that a linked log was in |
+| [293](bug-293-stale-vote-called-cast.md) | After a short pause, `vote` said that a vote was cast, and sent none |
