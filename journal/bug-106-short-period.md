@@ -39,3 +39,4 @@ A real federation cannot have rounds more often than every 20 s.
 
 After these changes *sprint* passed once on four idle cores. With other drills on the same cores it left out 14 clients, and a shorter version left out 53.
 Two liars who lied, censored, withheld and obstructed at once cost nothing in nine rounds of 20 s. The slowest record took 5.3 s.
+In a later check of *sprint*, one round was out 10.7 s after its deadline, where two periods are 10 s.

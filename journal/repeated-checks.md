@@ -1,7 +1,7 @@
 # The check of promises, repeated while the bugs were mended
 
 **No run lost, doubled or forged a post, and none forked or crashed.** Answers from a server that had not caught up no longer occur.
-Each promise that still broke is among [the known issues](../README.md#known-issues).
+Each promise that still broke is among [the known issues](../README.md#known-issues), but for one that was probably a race in the check.
 
 The check was written for the review of commit b1f8cdc, and is not in this repository. It runs seven server processes behind proxies, with real clients and readers.
 It kills, pauses, cuts off, wipes and rolls back servers, and judges the record against a list of 70 promises. It shares no code with the drill's checker.
@@ -17,7 +17,11 @@ Its author wrote none of the fixes. Nor did those who ran it, up to 8be2210. The
 | 8be2210, with a new seed | 16 | 4, 30, 34, 35, 55, 106 and 129 |
 | fc2206b and 9aeaacd, with the fixes of overload and of censors, and the same seed | 7 | the late start (55). Bugs 30, 106 and 129 did not show. The runs that show 4, 34 and 35 were not played |
 | 1f161f6, with the same seed, 1300 | 4: *within10*, *overdraft*, *sprint* and *changeover* | only P28, the late start (55). The runs that show 4, 34 and 35 were not played |
+| 1f161f6, with a new seed, 1500 | 14 | P28 (55), P35 (4) and P53 (35). Two more runs were stopped unjudged: *away*, and a first *horde*, whose clients were short of CPU and had thin rounds |
+| da0a308, with the first seed, 100 | all 16 | P28 (55) and P53 (35). P23 in *sprint*: one round took 10.7 s of the 10 allowed (106). P44 in *starved*: see below |
+| 98ad539, with the last two fixes, and the seed 1300 | 2: *changeover* and *stale* | nothing. These were started by someone who had written fixes |
 
+At da0a308 one client's folder again had `outbox.new`. The check lists live folders twice, 1 ms apart, and a write can outlast that. The folder was not kept, so this is not proved.
 At 39fd6f0 the check also saw an extra file in one client's folder, which by reading was a write in progress. One more run was cut off before it had collected its results.
 
 ## What was changed in the check
@@ -99,13 +103,18 @@ The last three rows are from reading, and describe 1f161f6.
 
 ## Tests that were changed after 1f161f6
 
-A tester who wrote none of these changes judged them.
+Each was judged by a tester who had not written it.
 
 | change | as strict as before? |
 | --- | --- |
 | [Bug 200](bug-200-silence-after-outage.md): a client asks every server once in each round that it misses | Yes. It drops only the demand that was the bug. It fails if the client does not ask the rest, or asks one server twice. The old test allowed the latter |
 | Bug 205: the archive's test gets only the damaged round | Stricter. It fails if the search stops at the damage |
 | `TestRealServersAdmitAClientBesideAnAbsentServer` is new | It fails if no server can be named absent. It passed six times of six on full cores, and did not skip. It skips if its round stalls, so it would not show a bug that only stalls that round |
+| `TestABrokenLink…` was `TestOneLostPush…` | Yes. Only its name, comment and mark differ |
+| The reader's test of servers that move in turn takes an outage as a parameter | Yes, with no outage |
+| [Bug 240](bug-240-damaged-index-entry.md): two tests' cases with an unreadable index demand the whole round at once | Yes, for the text. One case no longer checks the exact list of wanted rounds |
+| [Bug 259](bug-259-restored-folder-test.md): a restored folder may recognise its post | It was slightly weaker. The tester made it fail on any second sending |
+| [Bug 260](bug-260-false-fork-after-an-upgrade.md): the ledger's tests compare admissions | That had been dropped for ledgers without the upgrade. The tester put it back |
 
 ## Explained later
 
@@ -130,3 +139,14 @@ These came from reading the later fixes:
 - A lost index and a `federation.toml` from an earlier era cost the archive's later rounds. That was [bug 220](bug-220-archive-of-a-later-era.md).
 - At a change of era, `join` and `newsroom cancel` could fail. That was [bug 222](bug-222-requests-at-a-change-of-era.md).
 - A restored folder said that a cancelled post will never be published. That was [bug 221](bug-221-cancel-in-a-restored-folder.md).
+
+These came last, by reading. **None was tried, and none has a test:**
+
+- A server takes [the file `before`](bug-210-forgotten-admissions.md) for absent if it cannot read it. That file also compares by a client's number, which can change.
+- Votes other than those on a newsroom still trust one status to say that they are already cast. See [bug 293](bug-293-stale-vote-called-cast.md).
+- A server whose machine has slept may give a stale answer, as [a mirror did](bug-267-mirror-after-sleep.md).
+- A leftover segment of an earlier era may be served to a peer, which would then name an honest server as a liar.
+- A page that is frozen while its ring of rounds wraps may show a hole without naming it.
+- With a lost index and several damaged rounds in a row, a post that imitates a round might [refuse a start](bug-220-archive-of-a-later-era.md).
+
+One was seen in virtual time, and is not mended. If all seven servers hang up in the middle of each upload, a client makes 43 handshakes a round.
