@@ -282,3 +282,4 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [287](bug-287-stale-vote.md) | After a short pause, `vote` said that there was nothing to vote on |
 | [292](bug-292-erasing-through-a-link.md) | A change of era emptied the folder that a linked log was in |
 | [293](bug-293-stale-vote-called-cast.md) | After a short pause, `vote` said that a vote was cast, and sent none |
+| [296](bug-296-reply-from-a-page-that-left.md) | A browser test failed when its page left before replying |

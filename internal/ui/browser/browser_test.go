@@ -142,7 +142,7 @@ func fromLinkToBulletin(t *testing.T, r *testFederation) {
 	p.open(link)
 	p.sees("This link has been used")
 	browsertest.Screenshots(t, p.tab, "browser-used")
-	p.do(chromedp.Evaluate[chromedp.Void]("location.href = `" + r.link() + "`"))
+	p.leave("location.href = `" + r.link() + "`")
 	p.sees("Join if you asked")
 	p.do(chromium.Begin())
 	p.await(chromium.Connected)
@@ -203,7 +203,7 @@ func twoTabs(t *testing.T, r *testFederation) {
 	second.post("from the second tab")
 	second.reads("from the second tab")
 
-	first.do(chromedp.Evaluate[chromedp.Void]("history.back()"))
+	first.leave("history.back()")
 	first.sees("Press Start")
 	first.do(chromium.Begin())
 	first.sees("already open in another tab")
@@ -315,12 +315,11 @@ func nothingBeforeThePress(t *testing.T, r *testFederation) {
 	want := seen(stranger, func() { stranger.visit(link) })
 	stranger.sees(r.Federation.Newsrooms[0].Name)
 	browsertest.Screenshots(t, stranger.tab, "browser-invited")
-	back := chromedp.Evaluate[chromedp.Void]("history.back()")
 	for _, c := range []struct {
 		name string
 		step func()
 	}{
-		{"going back", func() { member.do(back) }},
+		{"going back", func() { member.leave("history.back()") }},
 		{"a link", func() { member.visit(link) }},
 		{"the bare address", func() { member.visit(r.page) }},
 	} {

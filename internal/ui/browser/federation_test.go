@@ -197,6 +197,14 @@ func (p phone) do(steps ...chromedp.Action[chromedp.Void]) {
 	browsertest.Do(p.t, p.tab, steps...)
 }
 
+// leave runs a script that leaves the page. The page may go before its reply comes, so the caller checks where it arrives.
+func (p phone) leave(script string) {
+	p.t.Helper()
+	if _, err := chromium.Eval[chromedp.Void](p.tab, script); err != nil && !strings.Contains(err.Error(), "navigated or closed") {
+		p.t.Fatal(err)
+	}
+}
+
 // visit loads a page anew, even if only its fragment differs.
 func (p phone) visit(url string) {
 	p.t.Helper()
