@@ -527,11 +527,12 @@ By 1f161f6, `.ci/run` took up to 51 minutes on 32 cores. The drills took 20. Mos
 | slow tests | 528 | `internal/server`, 516 | `internal/simulation`, 333 |
 | race | 1,196 | `internal/simulation`, 1,074 | `client`, 874, and `internal/server`, 602 |
 
-Those packages now go on beside the next step. The race tests of the simulation and the client use virtual time, so they start before all else.
+The race tests of the simulation and the client use virtual time, so they now start before all else.
 The simulation's run in two processes: one takes a pattern of names with `-run`, and the other the same pattern with `-skip`. So no test can fall between them.
 Every other package is taken from `go list`. The step `mutate` and the drills first wait for all of these to end.
 
-We did not run all slow tests beside all race tests. That would save four minutes more, but both begin by filling the machine, and tests in real time would starve.
+We also let the server's slow tests go on beside the race step, and took that back. At a load of over 100, the log in `TestHostileLink` made only four blocks in 90 s, and that test failed.
+Tests in real time must not share the machine with that step.
 
 ### Failing by chance
 
