@@ -53,12 +53,18 @@ var slowRecovery = []mark{{"keeps_coming", recoversSlowly}, {"two_periods", reco
 
 func recoversSlowly(t *testing.T) { knownbug.MarkShown(t, "slow-recovery") }
 
+// Two servers that obstruct the log can now and then silence it for so long that a round stalls.
+var longSilence = mark{"no_needless_abort", func(t *testing.T) { knownbug.MarkShown(t, "long-silence") }}
+
 func marksOf(drill string) (all []mark) {
 	if m, marked := marks[drill]; marked {
 		all = append(all, m)
 	}
 	if slices.Contains([]string{"starved", "starve", "starve-restart"}, drill) {
 		all = append(all, slowRecovery...)
+	}
+	if drill == "deadlock" {
+		all = append(all, longSilence)
 	}
 	return all
 }
@@ -81,8 +87,14 @@ func judge(t *testing.T, drill string, violations []string) {
 }
 
 func sortOut(drill string, violations []string) (known, others []string) {
+	stalls := 0
 	for _, violation := range violations {
-		if slices.ContainsFunc(marksOf(drill), func(m mark) bool { return check.Breaks(violation, m.rule) }) {
+		marked := slices.ContainsFunc(marksOf(drill), func(m mark) bool { return check.Breaks(violation, m.rule) })
+		if check.Breaks(violation, longSilence.rule) { // that mark is for one stalled round, and no other abort
+			stalls++
+			marked = marked && stalls == 1 && strings.Contains(violation, "aborted (stalled)")
+		}
+		if marked {
 			known = append(known, violation)
 		} else {
 			others = append(others, violation)
@@ -109,6 +121,19 @@ func TestAMarkCoversOneRuleOfOneDrill(t *testing.T) {
 		}
 		if name := strings.TrimSuffix(drill, "-whole"); !slices.Contains(playedByCI(), name) {
 			t.Errorf("%s has a mark, and is no drill of CI's", drill)
+		}
+	}
+}
+
+func TestTheMarkOfDeadlockCoversOneStalledRound(t *testing.T) {
+	const stalled, gaveUp = "progress: round 1 aborted (stalled) (no_needless_abort)", "progress: round 2 aborted (gave_up) (no_needless_abort)"
+	for _, test := range []struct {
+		drill      string
+		violations []string
+		known      int
+	}{{"deadlock", []string{stalled, stalled}, 1}, {"deadlock", []string{gaveUp}, 0}, {"traitors", []string{stalled}, 0}} {
+		if known, _ := sortOut(test.drill, test.violations); len(known) != test.known {
+			t.Errorf("in %s, the mark covers %q of %q", test.drill, known, test.violations)
 		}
 	}
 }
