@@ -21,7 +21,7 @@ The margin is a twelfth of a period at every period. Nothing changes from 30 s u
 Each further honest attempt that fails adds over a second. So two liars beside a network or a machine that delays honest servers can still abort a round. No post is lost by that.
 
 **That has now been seen, and is the known issue `long-silence`.** In CI at d0ae8f9, beside other drills, the log of *deadlock* stood still for about 8 s. One round of 17 aborted as stalled, and all 800 posts came out.
-Why the honest attempts failed was again not established. No further fix was tried. A wider margin would let servers vouch for a round from which they had turned clients away.
+Why the honest attempts failed was again not established. The record does not show a want of CPU. No further fix was tried. A wider margin would let servers vouch for a round from which they had turned clients away.
 
 ## Cost
 
