@@ -1,4 +1,5 @@
-// Package sanitize makes hostile text safe to show to a person.
+// Package sanitize makes hostile text safe to show to a person, and a person's text safe to post.
+// It also folds text for a search.
 //
 // A post can be any UTF-8. Left alone, it could move a terminal's cursor, start
 // a line that passes for ours, reverse the words around it, hide a message in
@@ -20,14 +21,17 @@ const maxMarks = 4
 
 // Text returns s as one line that shows all it holds and affects nothing
 // around it. Line breaks become ↵, tabs spaces, and any other control or
-// invisible character is spelled out, like <U+202E>.
+// invisible character is spelled out, like <U+202E>. Joiners and flags stay. So do the marks
+// of direction in right-to-left writing, which can do no more than its letters can.
 func Text(s string) string {
 	var b strings.Builder
-	marks := 0
-	for _, r := range s {
+	marks, flagEnd := 0, 0
+	rightToLeft := strings.ContainsFunc(s, isRightToLeft)
+	for i, r := range s {
+		flagEnd = max(flagEnd, i+flagLength(s[i:]))
 		if unicode.In(r, unicode.Mn, unicode.Me) {
 			marks++
-		} else if !isJoiner(r) {
+		} else if !isJoiner(r) && !isDirectionMark(r) {
 			marks = 0
 		}
 		switch {
@@ -35,6 +39,8 @@ func Text(s string) string {
 			b.WriteRune('↵')
 		case r == '\t':
 			b.WriteByte(' ')
+		case i < flagEnd, rightToLeft && isDirectionMark(r):
+			b.WriteRune(r)
 		case isUnsafe(r), marks > maxMarks && !isJoiner(r):
 			fmt.Fprintf(&b, "<U+%04X>", r)
 		default:
@@ -69,10 +75,6 @@ func isUnsafe(r rune) bool {
 	if r < 0x80 {
 		return r < 0x20 || r == 0x7f
 	}
-	return !isJoiner(r) &&
-		unicode.In(r, unicode.Cc, unicode.Cf, unicode.Zl, unicode.Zp, unicode.Noncharacter_Code_Point)
+	return unicode.In(r, unicode.Cc, unicode.Cf, unicode.Zl, unicode.Zp, unicode.Noncharacter_Code_Point) &&
+		!isJoiner(r) && !unicode.Is(unicode.Prepended_Concatenation_Mark, r) // Arabic's signs over numbers
 }
-
-// The two joiners are invisible too, but Persian, the Indic scripts and many
-// emoji cannot be written without them.
-func isJoiner(r rune) bool { return r == 0x200c || r == 0x200d }

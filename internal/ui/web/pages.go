@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -219,16 +218,11 @@ func (s *site) front(r *http.Request) (reply, error) {
 	return s.render(r, "front", cacheOneSecond, p)
 }
 
-// foldCase gives all the forms of a letter one spelling. Lower case alone keeps ς apart from σ, and ı from i.
-func foldCase(s string) string {
-	return strings.Map(func(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }, s)
-}
-
-// search finds the posts that hold every word of the query, in any case.
+// search finds the posts that hold every word of the query, however it is spelled.
 func (s *site) search(r *http.Request) (reply, error) {
 	const maxWords = 8 // as the sentence below says
 	query := strings.TrimSpace(r.URL.Query().Get("q"))
-	terms := strings.Fields(foldCase(query))
+	terms := strings.Fields(sanitize.Fold(query))
 	if record.CheckText(query) != nil || len(terms) > maxWords {
 		return reply{}, httpError{http.StatusBadRequest, "site.error.search"}
 	}
@@ -237,7 +231,7 @@ func (s *site) search(r *http.Request) (reply, error) {
 		return reply{}, err
 	}
 	items, oldest, err := s.timeline(before, searchLimits, func(_ int, post []byte) bool {
-		text := foldCase(string(post))
+		text := sanitize.Fold(string(post))
 		return !slices.ContainsFunc(terms, func(word string) bool { return !strings.Contains(text, word) })
 	})
 	if err != nil {
