@@ -73,11 +73,13 @@ type serverState struct {
 	numPublished uint64 // how many rounds it says it has published
 	spent        usage
 	moves        moveState
+	withholdings []Withholding // by round and post
 }
 
 // usage is how much of its rate limits a server has used since the last close.
 type usage struct {
 	keys, votes    uint8
+	withholdings   uint8
 	relayedForgery bool // it passed on an enrolment or a rejoin request that does not verify
 }
 
@@ -124,7 +126,7 @@ func (l *Ledger) factored() bool { return l.fed.Tables == federation.Factored }
 // statement must not wait behind others; limits keep urgent statements few.
 func (l *Ledger) Check(s Signed) (urgent bool, err error) {
 	switch s.Statement.(type) {
-	case Holdings, Enrol, ChangeVote, NewsroomVote, Rejoin, Cancel, RemovalVote, ClockVote:
+	case Holdings, Enrol, ChangeVote, NewsroomVote, Rejoin, Cancel, RemovalVote, ClockVote, Withholding:
 	default:
 		urgent = true
 	}

@@ -16,8 +16,9 @@ import (
 
 // The flags in a snapshot's version. A ledger that needs none keeps the bytes that older programs gave it.
 const (
-	hasClockState = 0x80
-	hasUpgrade    = 0x40
+	hasClockState   = 0x80
+	hasUpgrade      = 0x40
+	hasWithholdings = 0x20
 )
 
 // Snapshot encodes the whole state (docs/protocol.md, "Snapshots").
@@ -46,15 +47,22 @@ func (l *Ledger) serialize(c *coder.Coder) {
 	if l.Upgraded() {
 		v |= hasUpgrade
 	}
+	if l.anyWithholding() {
+		v |= hasWithholdings
+	}
 	coder.Number(c, &v, 1)
+	withWithholdings := v&hasWithholdings != 0
 	withClock, withUpgrade := v&hasClockState != 0, v&hasUpgrade != 0
-	v &^= hasClockState | hasUpgrade
+	v &^= hasClockState | hasUpgrade | hasWithholdings
 	if c.Reading() {
 		l.remembers = v == version+1
 	}
 	c.Fixed(id[:])
 	c.Require((v == version || l.remembers) && id == l.fed.ID())
 	c.Time(&l.now)
+	if withWithholdings {
+		l.serializeWithholdings(c)
+	}
 	if withClock {
 		l.clockState.serialize(c)
 	}

@@ -92,6 +92,7 @@ var statementKinds = []Statement{
 	9: CommitTags{}, CommitTexts{}, Move{}, Stall{}, Opened{}, VoidVote{}, Audited{},
 	19: ClockVote{},
 	20: ChangeVote{}, SuccessionSignature{}, Rejoin{}, Cancel{}, RemovalVote{}, Upgrade{}, Absent{},
+	27: Withholding{},
 }
 
 func (Holdings) kind() uint8     { return 1 }

@@ -170,14 +170,14 @@ func (l *Ledger) setSnapshotHash() {
 }
 
 // NextEraSnapshot returns the first snapshot of the next era's ledger. l must be frozen.
-// The snapshot has the newsrooms, the members, the table's size, and the moves of the
+// The snapshot has the newsrooms, the members, the table's size, and the moves and withholdings of the
 // servers that stay. It has no sealing key, so every seed is dealt afresh.
 func (l *Ledger) NextEraSnapshot() []byte {
 	next := &Ledger{fed: l.fed, now: l.now, firstRound: l.succession.First, sizer: l.sizer, registry: l.registry}
 	next.lastCapacity, next.upgradedFrom = l.lastCapacity, l.upgradedFrom
 	for i, s := range l.servers {
 		if i+1 != l.succession.Seat {
-			next.servers[i].moves = s.moves
+			next.servers[i].moves, next.servers[i].withholdings = s.moves, s.withholdings
 		}
 	}
 	return next.Snapshot()
