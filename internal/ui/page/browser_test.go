@@ -149,7 +149,7 @@ func TestInABrowser(t *testing.T) {
 	must(`performance.getEntriesByType("resource").every((r) => r.name.startsWith(location.href))`)
 	look("client")
 	write("#text", strings.Repeat("é", 80)+"x")
-	until(`$("#count").textContent == "Too long: 161 of 160" && $("#send").disabled`)
+	until(`$("#count").textContent.startsWith("Too long: 161 of 160 bytes. Shorten it.") && $("#send").disabled`)
 
 	// After a restart the bulletin is still there, and nothing says that this client posted.
 	stop()
