@@ -54,7 +54,9 @@ func Main(root *cobra.Command) {
 	root.SilenceUsage, root.SilenceErrors = true, true
 	argsAccepted := false
 	onRun(root, func() { argsAccepted = true })
-	if cmd, err := root.ExecuteContextC(ctx); err != nil {
+	cmd, err := root.ExecuteContextC(ctx)
+	discardUnread()
+	if err != nil {
 		fmt.Fprintln(os.Stderr, root.Name()+":", err)
 		if !argsAccepted { // cobra's own refusals do not say what to do
 			fmt.Fprintf(os.Stderr, "To see how to write it, run: %s --help\n", cmd.CommandPath())

@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"bufio"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,7 +9,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -33,7 +29,7 @@ func clientCommand() *cobra.Command {
 			out := cmd.OutOrStdout()
 			ready := func(url string) { fmt.Fprintf(out, "Read and post at %s\nKeep that address to yourself.\n", url) }
 			onChange := func(s string) { fmt.Fprintln(out, time.Now().Format(time.TimeOnly), s) }
-			return flags.unlock(cmd, func(passphrase string) error {
+			return flags.unlock(cmd.Context(), func(passphrase string) error {
 				cfg := client.Config{Passphrase: passphrase, Proxy: flags.proxy, WebSocket: flags.webSocket}
 				return page.RunWatched(cmd.Context(), flags.home, listen, cfg, ready, onChange)
 			})
@@ -77,11 +73,11 @@ func lockCommand() *cobra.Command {
 				return err
 			}
 			defer dir.Close()
-			return flags.unlock(cmd, func(current string) error {
+			return flags.unlock(cmd.Context(), func(current string) error {
 				if _, err := client.Open(client.Config{Folder: dir, Passphrase: current}); err != nil {
 					return err
 				}
-				next, err := newPassphrase(cmd, newFile)
+				next, err := newPassphrase(cmd.Context(), newFile)
 				if err == nil {
 					err = client.SetPassphrase(dir, current, next)
 				}
@@ -118,88 +114,4 @@ func (f *clientFlags) add(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.webSocket, "websocket", false,
 		"reach the servers through their web ports, where only port 443 is open")
 	cmd.Flags().StringVar(&f.passphraseFile, "passphrase-file", "", "read the folder's passphrase from this `file`")
-}
-
-// unlock calls open, and again with a passphrase if the folder needs one.
-func (f *clientFlags) unlock(cmd *cobra.Command, open func(passphrase string) error) error {
-	if f.passphraseFile == "" {
-		if err := open(""); !errors.Is(err, client.ErrLocked) {
-			return err
-		}
-	}
-	passphrase, err := readPassphrase(cmd, f.passphraseFile, "Passphrase: ")
-	if err != nil {
-		return err
-	}
-	return open(passphrase)
-}
-
-func newPassphrase(cmd *cobra.Command, file string) (string, error) {
-	passphrase, err := readPassphrase(cmd, file, "New passphrase (15 characters or more): ")
-	if err == nil {
-		err = client.CheckPassphrase(passphrase) // before it is typed again
-	}
-	if err != nil || file != "" {
-		return passphrase, err
-	}
-	if again, err := readPassphrase(cmd, "", "The same again: "); err != nil || again != passphrase {
-		return "", errors.New("the two passphrases differ: try again")
-	}
-	return passphrase, nil
-}
-
-// readPassphrase reads from a file or, without one, from the terminal.
-func readPassphrase(cmd *cobra.Command, file, prompt string) (string, error) {
-	var typed []byte
-	var err error
-	if terminal := int(os.Stdin.Fd()); file != "" {
-		typed, err = os.ReadFile(file)
-	} else if saved, notTerminal := term.GetState(terminal); notTerminal != nil {
-		return "", errors.New("a passphrase is needed: run this in a terminal, or give a file that holds it (see --help)")
-	} else {
-		defer term.Restore(terminal, saved)
-		typed, err = promptAndRead(cmd, prompt, func() ([]byte, error) { return term.ReadPassword(terminal) })
-		fmt.Fprintln(cmd.ErrOrStderr())
-	}
-	if err != nil {
-		return "", fmt.Errorf("cannot read the passphrase: %w", err)
-	}
-	if passphrase := strings.TrimRight(string(typed), "\r\n"); passphrase != "" {
-		return passphrase, nil
-	}
-	return "", errors.New("the passphrase is empty: give one")
-}
-
-// argumentOrInput returns the argument if there is one. If not, it reads a line
-// from a terminal, or all of any other input, which keeps the text out of the
-// shell's history and the list of processes.
-func argumentOrInput(cmd *cobra.Command, args []string, prompt string) (string, error) {
-	if len(args) > 0 {
-		return args[0], nil
-	}
-	input := io.LimitReader(cmd.InOrStdin(), 64<<10)
-	read := func() ([]byte, error) { return bufio.NewReader(input).ReadBytes('\n') }
-	if !term.IsTerminal(int(os.Stdin.Fd())) {
-		prompt, read = "", func() ([]byte, error) { return io.ReadAll(input) }
-	}
-	text, err := promptAndRead(cmd, prompt, read)
-	return strings.TrimRight(string(text), "\r\n"), err
-}
-
-// promptAndRead prompts and reads, but gives up when the command is interrupted.
-func promptAndRead(cmd *cobra.Command, prompt string, read func() ([]byte, error)) ([]byte, error) {
-	fmt.Fprint(cmd.ErrOrStderr(), prompt)
-	var answer []byte
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		answer, err = read()
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return answer, err
-	case <-cmd.Context().Done():
-		return nil, errors.New("interrupted; nothing was changed")
-	}
 }

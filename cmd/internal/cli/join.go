@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -20,7 +21,7 @@ func joinCommand() *cobra.Command {
 			"and the servers are checked against it. Without an argument, it is read from the input.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			invitation, err := argumentOrInput(cmd, args, "Paste the invitation: ")
+			invitation, err := argumentOrInput(cmd, args, askForInvitation)
 			if err != nil {
 				return err
 			}
@@ -29,7 +30,7 @@ func joinCommand() *cobra.Command {
 			}
 			cfg := client.Config{Proxy: flags.proxy, WebSocket: flags.webSocket, Read: read}
 			if flags.passphraseFile != "" || lock {
-				if cfg.Passphrase, err = newPassphrase(cmd, flags.passphraseFile); err != nil {
+				if cfg.Passphrase, err = newPassphrase(cmd.Context(), flags.passphraseFile); err != nil {
 					return err
 				}
 			}
@@ -60,6 +61,24 @@ func joinCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&read, "read", false,
 		"also fetch every round's posts, which takes more data; this cannot be changed later")
 	return cmd
+}
+
+// askForInvitation reads until it has all of one, which a mail program may have wrapped.
+func askForInvitation(ctx context.Context) (string, error) {
+	for text, prompt := "", "Paste the invitation: "; ; {
+		more, err := ask(ctx, prompt)
+		if err != nil {
+			return "", err
+		}
+		text += more
+		for _, invitation := range []string{more, text} {
+			if _, err = federation.ParseInvitation(invitation); err == nil {
+				return invitation, nil
+			}
+		}
+		fmt.Fprintln(screen(), "Not yet:", err)
+		prompt = "Paste the invitation or its rest, or press Ctrl-C: "
+	}
 }
 
 // join says what it is doing, and every few seconds that it has not given up.

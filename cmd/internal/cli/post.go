@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternwall/lanternwall/internal/ui/page"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 func postCommand() *cobra.Command {
@@ -21,7 +23,8 @@ func postCommand() *cobra.Command {
 		Short: "Hand a text to your running client, and wait until it is published",
 		Long: "Hand a text of up to 160 bytes to your running client, and wait until it is published.\n" +
 			"Without an argument the text is read from the input, which keeps it out of your shell's\n" +
-			"history, and from other users of this machine.\n\n" +
+			"history, and from other users of this machine. A terminal shows the text, and asks before it goes.\n" +
+			"Invisible characters and odd spaces are removed, since they can show whose copy a text came from.\n\n" +
 			"The post waits while the crowd is small, and for a while after the client's first round.\n" +
 			"Ctrl-C cancels it, until the cut-off of its round. So does --cancel, from another terminal.\n\n" +
 			"A post that would be risky to send again is kept, and the command fails. --kept shows each\n" +
@@ -40,9 +43,14 @@ func postCommand() *cobra.Command {
 			if kept {
 				return page.Review(cmd.Context(), flags.home, askAboutKept(cmd), say)
 			}
-			text, err := argumentOrInput(cmd, args, "Your post: ")
+			text, err := argumentOrInput(cmd, args, askForPost)
 			if err != nil {
 				return err
+			}
+			if strings.Trim(text, " ") != "" { // which has its own refusal
+				var changes sanitize.Changes
+				text, changes = sanitize.Prepare(text)
+				cmd.PrintErr(describe(changes))
 			}
 			// Only its owner cancels a post. When the system ends this command, as at a shutdown, the post stays.
 			watching, stopWatching := context.WithCancel(context.WithoutCancel(cmd.Context()))
@@ -74,15 +82,76 @@ func postCommand() *cobra.Command {
 	return cmd
 }
 
+// askForPost returns a prepared text, once its author has seen all of it and said so.
+func askForPost(ctx context.Context) (string, error) {
+	typed, err := ask(ctx, "Your post: ")
+	for err == nil {
+		text, changes := sanitize.Prepare(typed)
+		problem := record.CheckText(text)
+		var prompt, more string
+		switch {
+		case text == "":
+			prompt = "Your post: "
+		case problem != nil:
+			fmt.Fprintf(screen(), "\nNothing is sent: %v.\n", problem)
+			prompt = "Press Ctrl-C, and then start again: "
+		default:
+			fmt.Fprintf(screen(), "\nThis will be published, and cannot be taken back (%d of %d bytes):\n  | %s\n%s%s",
+				len(text), record.MaxText, sanitize.Text(text), describe(changes), describeKept(changes))
+			prompt = "Type send to post it, or no to drop it. Any other line is added to it: "
+		}
+		more, err = ask(ctx, prompt)
+		switch word := strings.ToLower(strings.TrimSpace(more)); {
+		case word == "send" && problem == nil:
+			return text, nil
+		case word == "no" && problem == nil:
+			return "", errors.New("nothing was posted")
+		}
+		typed += more
+	}
+	return "", err
+}
+
+// describe says what was changed in a post, in whole lines.
+func describe(c sanitize.Changes) (notes string) {
+	if c.Removed > 0 {
+		notes += fmt.Sprintf("Invisible characters removed: %d. They can show whose copy a text came from. "+
+			"So can its wording and spelling.\n", c.Removed)
+	}
+	if c.Spacing {
+		notes += "Odd or spare spaces and line ends were made plain.\n"
+	}
+	if c.Respelled {
+		notes += "Some letters were given their usual codes. They look the same.\n"
+	}
+	return notes
+}
+
+func describeKept(c sanitize.Changes) string {
+	if c.Kept == 0 {
+		return ""
+	}
+	return fmt.Sprintf("Invisible characters kept, for the writing or an emoji: %d. If you copied this text, type it yourself instead.\n", c.Kept)
+}
+
 // askAboutKept returns the question for [page.Review]. Any answer but the two words leaves a post kept.
 func askAboutKept(cmd *cobra.Command) func(text, why string) (page.Decision, error) {
-	input := bufio.NewReader(cmd.InOrStdin())
+	const prompt = "Type send or erase, or press Enter to keep it: "
+	decisions := map[string]page.Decision{"send": page.SendAgain, "erase": page.Erase, "": page.Keep}
+	input := bufio.NewReader(decoded(cmd.InOrStdin()))
 	return func(text, why string) (page.Decision, error) {
 		fmt.Fprintf(cmd.OutOrStdout(), "%s\n%s\n", text, why)
-		answer, err := promptAndRead(cmd, "Type send or erase, or press Enter to keep it: ", func() ([]byte, error) {
+		for atTerminal() {
+			answer, err := ask(cmd.Context(), prompt)
+			if decision, known := decisions[strings.TrimSpace(answer)]; known {
+				return decision, err
+			}
+		}
+		cmd.PrintErr(prompt)
+		answer, err := unlessInterrupted(cmd.Context(), func() ([]byte, error) {
 			line, _ := input.ReadBytes('\n') // the end of the input is no answer
 			return line, nil
 		})
-		return map[string]page.Decision{"send": page.SendAgain, "erase": page.Erase}[strings.TrimSpace(string(answer))], err
+		return decisions[strings.TrimSpace(string(answer))], err
 	}
 }

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// decoded reads text as an editor saved it: in UTF-8, or as its byte-order mark says.
+func decoded(r io.Reader) io.Reader {
+	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
+}
+
+// argumentOrInput returns the argument if there is one. If not, it returns what atPrompt gets from a
+// terminal, or all of any other input. Both keep the text out of the shell's history and the list of processes.
+func argumentOrInput(cmd *cobra.Command, args []string, atPrompt func(context.Context) (string, error)) (string, error) {
+	if len(args) > 0 {
+		return args[0], nil
+	} else if atTerminal() {
+		return atPrompt(cmd.Context())
+	}
+	text, err := unlessInterrupted(cmd.Context(), func() ([]byte, error) {
+		return io.ReadAll(io.LimitReader(decoded(cmd.InOrStdin()), maxInput+1))
+	})
+	if len(text) > maxInput {
+		return "", errTooMuchInput
+	}
+	return string(text), err
+}
+
+// unlessInterrupted reads, but gives up when ctx ends.
+func unlessInterrupted(ctx context.Context, read func() ([]byte, error)) ([]byte, error) {
+	var answer []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		answer, err = read()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return answer, err
+	case <-ctx.Done():
+		return nil, errInterrupted
+	}
+}
