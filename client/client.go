@@ -84,7 +84,8 @@ type Config struct {
 
 	// Autosave makes the client save new posts and cancellations every three seconds, and
 	// not only once a round. Set it if a person waits to hear that a post is safe. It costs
-	// a write of 4 KB each time, whether or not there is anything to save.
+	// a write of 4 KB each time, whether or not there is anything to save. That person also gets time
+	// to cancel after each start or sleep: see [Status.GraceUntil].
 	//
 	// With it, 360 interruptions of browsers lost no post that had been shown as waiting. It is off
 	// because it triples the writing to disk, from 118 MB a day to 346 MB. The page turns it on. See
@@ -134,6 +135,7 @@ type Client struct {
 	buildRound  uint64       // that round
 	withdrawn   []uint64     // the posts in the queue that have had their Withdrawn event
 	autosaveErr error
+	graceUntil  time.Time // see [Status.GraceUntil]
 }
 
 // Open reads a folder made by [Join] or [Create]. It connects to nothing.
@@ -152,7 +154,7 @@ func Open(cfg Config) (*Client, error) {
 		}
 		return nil, err
 	}
-	if c.state, err = readState(cfg.Folder, id); err != nil {
+	if c.state, err = readState(cfg, id); err != nil {
 		return nil, err
 	}
 	_, err = cfg.Folder.ReadFile(folder.OutboxFile)
@@ -180,6 +182,9 @@ func Open(cfg Config) (*Client, error) {
 		}
 	}
 	c.status = Status{Enrolled: c.state.Confirmed, Number: c.state.Number, Reads: id.Reads, Proxied: proxied}
+	c.status.Interrupted = c.state.HasChanges
+	c.state.HasChanges = c.state.HasChanges && c.autosaves
+	c.beginGrace()
 	return c, nil
 }
 
@@ -208,7 +213,7 @@ func (c *Client) Run(ctx context.Context) error {
 	}
 	saving.Wait()
 	c.mu.Lock()
-	c.stopped, c.status.Entry = true, 0
+	c.stopped, c.status.Entry, c.state.HasChanges = true, 0, false // no changes follow the last write
 	c.mu.Unlock()
 	err := c.save() // with or without posts, like every other write
 	c.events.wait()
@@ -227,9 +232,9 @@ func (c *Client) runSession(ctx context.Context, resume uint64, newEra bool) uin
 	q.sender.Federation, q.sender.Key = c.id.Federation, c.id.Key
 	defer q.sender.Dealer.Erase()
 	cfg := session.Config{
-		Federation: c.fed, Enrolment: c.id.Enrolment, Key: c.id.Key, Network: n, Queue: q, Filled: q.filled,
+		Federation: c.fed, Enrolment: c.id.Enrolment, Key: c.id.Key, Network: n, Queue: q, Filled: q.filled, Woke: q.woke,
 		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: resume, NewEra: newEra, Reads: c.id.Reads,
-		Inherited: c.state.Inherited, LostOutbox: c.lostOutbox && !newEra, BegunAnew: c.state.BegunAnew && !c.lostOutbox,
+		LostOutbox: c.lostOutbox && !newEra, BegunAnew: c.state.BegunAnew && !c.lostOutbox,
 		Lacking: c.lacking(),
 	}
 	rand.Read(cfg.Seed[:])

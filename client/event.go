@@ -44,6 +44,7 @@ type Event struct {
 	Round   uint64
 	Servers []int
 	Why     string
+	Reason  Reason // with Kept
 	Record  *record.Record
 	Skipped uint64 // with Verified: how many rounds just before Round the client has passed over
 }

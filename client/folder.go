@@ -124,24 +124,14 @@ func readIdentity(f Folder, passphrase string) (*folder.Identity, error) {
 	return folder.OpenIdentity(file, passphrase)
 }
 
-func readState(f Folder, id *folder.Identity) (*folder.State, error) {
-	file, err := f.ReadFile(folder.OutboxFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return new(folder.State), nil // deleting the file is how a user recovers from corruption
-	} else if err != nil {
-		return nil, err
-	}
-	state, err := id.OpenState(file)
-	if err != nil {
-		return nil, err
-	}
-	changes, err := f.ReadFile(folder.ChangesFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return state, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return state, id.ApplyChanges(state, file, changes)
+func readState(cfg Config, id *folder.Identity) (*folder.State, error) {
+	return id.ReadState(func(name string) ([]byte, bool, error) {
+		file, err := cfg.Folder.ReadFile(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, false, nil
+		}
+		return file, true, err
+	}, cfg.Autosave)
 }
 
 func readFederation(f Folder, id *folder.Identity) (*federation.Federation, error) {

@@ -100,7 +100,7 @@ func join(
 		return err
 	}
 	c := &Client{fed: fed, id: id, folder: cfg.Folder, dial: dial, webSocket: cfg.WebSocket}
-	if c.state, err = readState(cfg.Folder, id); err != nil {
+	if c.state, err = readState(cfg, id); err != nil {
 		return err
 	}
 	c.state.UseFederation(fed)
@@ -152,7 +152,7 @@ func newIdentity(cfg Config, inv *federation.Invitation) (*folder.Identity, erro
 	if id.Key == nil || id.Federation != inv.Federation && neverReachedServers(cfg.Folder) {
 		id.Federation = inv.Federation
 		_, id.Key, _ = ed25519.GenerateKey(nil) // it never fails
-	} else if state, err := readState(cfg.Folder, id); err != nil || state.Confirmed || id.Federation != inv.Federation {
+	} else if state, err := readState(cfg, id); err != nil || state.Confirmed || id.Federation != inv.Federation {
 		return nil, errors.New("the folder already holds a client: start it with lanternwall client, or join in another folder")
 	}
 	id.Enrolment, id.Reads = inv.Enrol(id.Key).Bytes(), cfg.Read
@@ -171,7 +171,7 @@ func neverReachedServers(f Folder) bool {
 // create writes a folder. The identity file comes last, because a folder counts as a client's once
 // it has that file and another.
 func create(cfg Config, fed *federation.Federation, id *folder.Identity) error {
-	state, err := readState(cfg.Folder, id)
+	state, err := readState(cfg, id)
 	if err != nil {
 		state = new(folder.State) // left by a try that got no further, with another key
 	}

@@ -18,6 +18,15 @@ func (w *testFederation) wantKept(why client.Reason) {
 	}
 }
 
+// sendMissed gives the owner's word for each post that is kept because of missed rounds.
+func (w *testFederation) sendMissed() {
+	for _, p := range w.client.Waiting() {
+		if p.Kept == client.Missed {
+			must.Get(0, w.client.SendAgain(p.ID))
+		}
+	}
+}
+
 func TestAVoidedPostGoesAgainOnlyOnItsOwnersWord(t *testing.T) {
 	t.Parallel()
 	simulateBoth(t, period, 1, func(w *testFederation) {
@@ -95,5 +104,105 @@ func TestKeepingAPostShowsNeitherOnTheWireNorOnTheDisk(t *testing.T) {
 	}
 	if with, without := play(true), play(false); !slices.Equal(with, without) {
 		t.Errorf("with a kept post:\n%s\nwithout:\n%s", strings.Join(with, "\n"), strings.Join(without, "\n"))
+	}
+}
+
+// keepOut keeps the client out of one round, which is published.
+func (w *testFederation) keepOut(round uint64) {
+	w.until(round, 0.1)
+	w.set(serverBehaviour{withhold: true}, everyone...)
+	w.until(round+1, 0.05)
+	w.set(serverBehaviour{}, everyone...)
+}
+
+func TestAPostIsKeptOnceItsClientHasMissedTwentyRounds(t *testing.T) {
+	t.Parallel()
+	for name, miss := range map[string]func(w *testFederation, rounds uint64){
+		"kept out": func(w *testFederation, rounds uint64) {
+			for n := range rounds {
+				w.keepOut(3 + n)
+			}
+		},
+		"let in whenever the post is not ready": func(w *testFederation, rounds uint64) {
+			for n := range rounds {
+				w.keepOut(3 + 2*n)
+			}
+		},
+		"kept out, and restarted": func(w *testFederation, rounds uint64) {
+			for n := range rounds {
+				w.keepOut(3 + n)
+				if n%3 == 1 {
+					w.crash()
+					w.run()
+				}
+			}
+		},
+		"stopped": func(w *testFederation, rounds uint64) {
+			w.stop()
+			w.until(3+rounds, 0.05)
+			w.run()
+		},
+	} {
+		var traces [][]string
+		for _, c := range []struct {
+			rounds uint64
+			posts  bool
+		}{{19, true}, {20, true}, {20, false}} {
+			factored.simulate(t, period, 1, func(w *testFederation) {
+				w.run()
+				w.until(3, 0.05)
+				var id client.PostID
+				if c.posts {
+					id = w.post("old")
+				}
+				miss(w, c.rounds)
+				w.until(48, 0.05)
+				if c.posts && c.rounds == 20 {
+					w.wantPublished("old")
+					w.wantKept(client.Missed)
+					if last := w.events[len(w.events)-1]; last.Reason != client.Missed || !strings.Contains(last.Why, "missed 20 rounds") {
+						t.Errorf("%s: its owner is told %+v", name, last)
+					}
+					must.Get(0, w.client.SendAgain(id))
+				}
+				w.keepOut(48) // the count has begun again
+				w.until(52, 0.05)
+				if rounds := w.published("old"); c.posts && len(rounds) != 1 {
+					t.Errorf("%s, %d rounds: the post is in %v:%s", name, c.rounds, rounds, w.eventLog())
+				}
+				w.do(func() { traces = append(traces, slices.Sorted(slices.Values(w.traced))) })
+			})
+		}
+		if !slices.Equal(traces[1], traces[2]) {
+			t.Errorf("%s: the kept post shows", name)
+		}
+	}
+}
+
+func TestOnlyPublishedRoundsThatAPostHasWaitedThroughCountAsMissed(t *testing.T) {
+	t.Parallel()
+	for _, s := range []testConfig{factored, reading} {
+		s.simulate(t, period, 1, func(w *testFederation) {
+			w.run()
+			w.until(3, 0.05)
+			w.stop()
+			w.until(40, 0.05)
+			w.run()
+			w.post("written after the absence")
+			w.until(44, 0.05)
+			w.do(func() {
+				w.edit = func(r *record.Record) {
+					if r.Number < 70 {
+						r.Outcome, r.Posts, r.Count = record.TooFew, nil, 0
+					}
+				}
+			})
+			w.set(serverBehaviour{noReceipt: true}, everyone...)
+			w.post("written in a lull")
+			w.until(73, 0.05)
+			if queue := w.client.Waiting(); len(queue) > 0 {
+				t.Errorf("the queue is %+v", queue)
+			}
+		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -141,6 +142,10 @@ func TestACrashNeitherLosesNorRepeatsAQueuedPost(t *testing.T) {
 				w.crash()
 				w.until(2+away, crash)
 				w.run()
+				if away >= outbox.MaxMissed {
+					w.until(3+away, crash)
+					w.sendMissed()
+				}
 				w.until(9+away, 0.05)
 				for i, text := range []string{"a", "b", "c"} {
 					told := slices.ContainsFunc(w.events, func(e client.Event) bool { return e.Post == ids[i] && e.Kind == client.Published })
@@ -243,7 +248,11 @@ func TestTracesAreTheSameWithAndWithoutPosts(t *testing.T) {
 		"jammed":      func(w *testFederation) { w.abort(3, record.Published) },
 		"short stop":  restart(func(w *testFederation) { w.stop() }, 0),
 		"short crash": restart((*testFederation).crash, 1),
-		"long crash":  restart((*testFederation).crash, 20),
+		"long crash": func(w *testFederation) {
+			restart((*testFederation).crash, 20)(w)
+			time.Sleep(period / 10)
+			w.sendMissed()
+		},
 	} {
 		for _, s := range []testConfig{whole, factored, reading, withPage} {
 			t.Run(fmt.Sprint(name, s), func(t *testing.T) {

@@ -61,7 +61,7 @@ func LevelOf(members int) (Level, error) { return outbox.LevelOf(members) }
 var Unguarded = Guards{Crowd: AnyCrowd, NoWait: true}
 
 // A PostID names a post in events, across restarts too. It never leaves the
-// client, and is never zero. Do not keep it: with the folder's key it shows who wrote the post.
+// client, and is never zero.
 type PostID uint64
 
 // Post accepts a text of 1 to 160 bytes, and returns at once. It causes no
@@ -119,12 +119,15 @@ const (
 	// Copied means that the folder was restored from a backup, or is in use elsewhere. The other
 	// copy may have published the post, and a second one would point to its sender.
 	Copied = outbox.Copied
+	// ChangesLost means that the folder's file of changes was deleted. It may have said that the post was cancelled.
+	ChangesLost = outbox.ChangesLost
+	// Upgraded means that the post was written by a program so old that servers cannot tell whether a
+	// backup of the folder has published it.
+	Upgraded = outbox.Upgraded
+	// Missed means that the client has missed 20 rounds while the post waited. Whoever kept the client out
+	// may be watching for a post that is plainly old.
+	Missed = outbox.Missed
 )
-
-var whyKept = map[Reason]string{
-	Voided: "its round was voided, and servers may have read it: sending it again could identify you",
-	Copied: "another copy of the folder may have published it already: sending it again could identify you",
-}
 
 // SendAgain lets a [Kept] post go, with the guards that it had. That can identify its owner, so
 // call it only on the word of a person who has been told why the post was kept. It returns at once, and
@@ -150,6 +153,7 @@ type Waiting struct {
 	Sent       bool   // it is in a round that is not settled
 	Cancelling bool   // Cancel has been called
 	Kept       Reason // unless this is zero, it waits for SendAgain or Cancel
+	Found      bool   // it was waiting at the last start or wake, and [Status.GraceUntil] is still to come
 }
 
 // Waiting returns the queue, oldest first. Look at it after [Open]: a post that an earlier run
@@ -157,8 +161,10 @@ type Waiting struct {
 func (c *Client) Waiting() (queue []Waiting) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	inGrace := time.Now().Before(c.graceUntil)
 	for _, p := range c.state.Outbox.Posts() {
-		queue = append(queue, Waiting{PostID(p.ID), p.Post().Text, p.Guards(), p.Sent(), p.Cancelling(), p.Kept()})
+		found := inGrace && p.Found() && !p.Sent()
+		queue = append(queue, Waiting{PostID(p.ID), p.Post().Text, p.Guards(), p.Sent(), p.Cancelling(), p.Kept(), found})
 	}
 	for _, e := range c.unsaved {
 		if e.Kind == Cancelled {
@@ -174,12 +180,22 @@ func (c *Client) Waiting() (queue []Waiting) {
 func (c *Client) Leaving() PostID {
 	c.mu.Lock()
 	box, round, cutOff := c.state.Outbox, c.buildRound, c.buildCutOff
+	inGrace := cutOff.Before(c.graceUntil)
 	c.mu.Unlock()
 	now := time.Now()
 	if now.Before(cutOff) || cutOff.IsZero() || round < box.Unused() {
 		return 0
 	}
-	return PostID(box.Take(outbox.NextRound{Round: round, Chance: 1, CutOff: cutOff, Now: now}).ID) // from a copy
+	return PostID(box.Take(outbox.NextRound{Round: round, Chance: 1, CutOff: cutOff, Now: now, InGrace: inGrace}).ID) // from a copy
+}
+
+// beginGrace gives an owner time to cancel the posts that are waiting. Someone who cancelled a post and
+// closed the page at once finds it here again. The caller holds mu.
+func (c *Client) beginGrace() {
+	if c.autosaves {
+		c.state.Outbox.MarkFound()
+		c.graceUntil = time.Now().Add(2 * c.fed.Period)
+	}
 }
 
 func random() uint64 {
@@ -214,9 +230,9 @@ func (q *queue) Build(
 		Random: uint16(random()), Nonces: q.nonces(),
 	}
 	q.mu.Lock()
+	next.InGrace = cutOff.Before(q.graceUntil)
 	post := q.state.Outbox.Take(next)
-	inherited := q.state.Inherited
-	q.state.Inherited, q.sender.Previous = false, q.state.LastHeader
+	q.sender.Previous = q.state.LastHeader
 	q.mu.Unlock()
 
 	body, err := q.sender.Build(round, client, table, terms.SealingKeys, &post.Padded)
@@ -230,7 +246,6 @@ func (q *queue) Build(
 	defer q.mu.Unlock()
 	if err != nil {
 		q.state.Outbox.SatOut(round)
-		q.state.Inherited = inherited
 		return nil, err
 	}
 	q.state.BegunAnew = false
@@ -254,13 +269,16 @@ func (q *queue) Settle(res session.Result) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.events.add(Event{Kind: Verified, Round: r.Number, Record: r, Skipped: skipped})
+	for _, id := range q.state.Outbox.Count(r.Number, res.Missed, q.fed.Period, time.Now()) {
+		q.events.add(Event{Kind: Kept, Post: PostID(id), Reason: Missed, Why: Missed.Why()})
+	}
 	evidence := outbox.Evidence{Federation: q.id.Federation, Included: res.Included, Digests: res.Digests}
 	id, published, kept := q.state.Outbox.Settle(r, evidence)
 	e := Event{Kind: Retry, Post: PostID(id), Round: r.Number, Why: res.Why}
 	if published {
 		e.Kind, e.Why = Published, ""
 	} else if kept != 0 {
-		e.Kind, e.Why = Kept, whyKept[kept]
+		e.Kind, e.Reason, e.Why = Kept, kept, kept.Why()
 	}
 	q.events.add(e)
 	id = q.state.Outbox.SettleCopy(r, evidence, q.nonces())
@@ -269,17 +287,22 @@ func (q *queue) Settle(res session.Result) {
 
 // CopyFound writes the outbox at once, with posts or without, because after a crash the copy might
 // not be found again. If that write fails, the write before the next header keeps the posts.
-func (q *queue) CopyFound(proved bool) {
+func (q *queue) CopyFound() {
 	q.mu.Lock()
-	if proved {
-		q.events.add(Event{Kind: CopyFound})
-	}
-	q.state.Inherited, q.state.LastHeader = false, submission.Name{} // with its posts kept, it may follow the other copy
-	for _, id := range q.state.Outbox.KeepAll() {
-		q.events.add(Event{Kind: Kept, Post: PostID(id), Why: whyKept[Copied]})
+	q.events.add(Event{Kind: CopyFound})
+	q.state.LastHeader = submission.Name{} // with its posts kept, it may follow the other copy
+	for _, id := range q.state.Outbox.KeepAll(Copied) {
+		q.events.add(Event{Kind: Kept, Post: PostID(id), Reason: Copied, Why: Copied.Why()})
 	}
 	q.mu.Unlock()
 	q.save()
+}
+
+func (q *queue) woke() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.beginGrace()
+	q.events.add(Event{Kind: Changed})
 }
 
 func (q *queue) filled(r *record.Record) {

@@ -27,6 +27,8 @@ type outboxWrite struct {
 	startedAt time.Time
 	file      []byte // kept only for autosaving; nil unless the write has succeeded
 
+	hasChanges bool // the file says that the folder has changes
+
 	added int // posts added since the write began
 }
 
@@ -50,7 +52,7 @@ func (c *Client) save() error {
 		}
 	}
 	file, included := c.id.SealState(c.state), len(c.unsaved)
-	c.lastWrite = &outboxWrite{startedAt: time.Now()}
+	c.lastWrite = &outboxWrite{startedAt: time.Now(), hasChanges: c.state.HasChanges}
 	c.mu.Unlock()
 
 	if err := c.write(folder.OutboxFile, file); err != nil {
@@ -120,6 +122,14 @@ func (c *Client) saveChanges() error {
 	}
 
 	c.mu.Lock()
+	if !base.hasChanges { // the outbox may say that the file exists only once it does, and then it counts
+		c.state.HasChanges = true
+		c.mu.Unlock()
+		if err := c.save(); err != nil {
+			return err
+		}
+		return c.saveChanges()
+	}
 	defer c.mu.Unlock()
 	if c.lastWrite == base { // or else the later write reports
 		c.reportChanges(queued, withdrawn)

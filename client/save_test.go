@@ -71,6 +71,7 @@ func TestAutosavingKeepsTimeWhateverTheNetworkDoes(t *testing.T) {
 			}
 			times, bytes := w.writes(folder.ChangesFile)
 			whole, _ := w.writes(folder.OutboxFile)
+			whole = slices.Delete(whole, 1, 2) // the start has two writes, the first without a note of the changes
 			for at := times[0]; at < time.Since(w.start); at += autosaveInterval {
 				standsIn := slices.ContainsFunc(whole, func(then time.Duration) bool {
 					return then < at && at < then+time.Second

@@ -49,6 +49,13 @@ type Status struct {
 	Guards   Guards
 	Newcomer int
 
+	// GraceUntil ends the owner's time to cancel, which lasts two periods from each start or wake. A post
+	// that is [Waiting.Found] goes in no round whose cut-off is earlier. It is zero without [Config.Autosave].
+	GraceUntil time.Time
+	// Interrupted means that the last run autosaved, and ended without its last write, as when a tab is
+	// closed. A post or a Cancel of its last few seconds may be lost.
+	Interrupted bool
+
 	Crowd          int           // participants in the last round verified; 0 if it counted none, as when an era opens
 	ClockError     time.Duration // add it to this machine's time to get the servers'
 	Sent, Received int64         // bytes, since Open
@@ -61,6 +68,7 @@ func (c *Client) Status() Status {
 	s := c.status
 	s.Sent, s.Received = c.sent.Load(), c.received.Load()
 	s.Guards, s.Newcomer = c.guards, c.state.Outbox.Wait()
+	s.GraceUntil = c.graceUntil
 	s.Problem = cmp.Or(c.autosaveErr, s.Problem)
 	return s
 }
@@ -71,7 +79,7 @@ func (c *Client) updateStatus(s session.Status) {
 	defer c.mu.Unlock()
 	old := c.status
 	c.status = Status{
-		Enrolled: s.Enrolled, Number: s.Number, Entry: s.Entry, Proxied: old.Proxied, Reads: old.Reads,
+		Enrolled: s.Enrolled, Number: s.Number, Entry: s.Entry, Proxied: old.Proxied, Reads: old.Reads, Interrupted: old.Interrupted,
 		Stalled: s.Stalled, Problem: s.Problem,
 		Round: s.Round, Terms: s.Terms, UploadAt: s.UploadAt, CutOff: s.CutOff,
 		Crowd: s.Crowd, ClockError: s.ClockError,

@@ -9,81 +9,8 @@ import (
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
-	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
-
-// inherit makes the folder's outbox one from before the upgrade, and has servers forget its admissions.
-func (w *testFederation) inherit() {
-	id := must.Get(folder.OpenIdentity(must.Get(w.folder.ReadFile(folder.IdentityFile)), ""))
-	state := must.Get(id.OpenState(must.Get(w.folder.ReadFile(folder.OutboxFile))))
-	state.Inherited = true
-	w.folder.Memory.WriteFile(folder.OutboxFile, id.SealState(state))
-	w.set(hidesCopy, everyone...)
-}
-
-func TestAFolderRestoredAfterTheUpgradePublishesNothingTwice(t *testing.T) {
-	t.Parallel()
-	simulateBoth(t, period, 1, func(w *testFederation) {
-		w.changeNonces()
-		w.restoreAfter(6, 0.05, true)
-		w.inherit()
-		w.until(9, 0.05)
-		w.run()
-		w.stop() // before any server has answered, and with a write
-		w.run()
-		w.until(13, 0.05)
-		w.wantPublished("once", 4)
-		w.wantKept(client.Copied)
-
-		w.post("new") // the question is asked once
-		w.stop()
-		w.until(16, 0.05)
-		w.run()
-		w.until(19, 0.05)
-		if len(w.published("new")) != 1 {
-			t.Errorf("a later post is held too:%s", w.eventLog())
-		}
-	})
-}
-
-// The copy's round is admitted under the older program, and is not yet out when the backup starts.
-func TestAFolderRestoredInTheRoundOfTheUpgradePublishesNothingTwice(t *testing.T) {
-	t.Parallel()
-	for _, back := range []float64{0.97, 1.001} { // before that round's deadline, and after it
-		factored.simulate(t, period, 1, func(w *testFederation) {
-			w.changeNonces()
-			w.restoreAfter(4, 0.95, true)
-			w.inherit()
-			w.do(func() { w.halted = true })
-			w.until(4, back)
-			w.run()
-			w.until(5, 0.95)
-			w.do(func() { w.halted = false })
-			w.until(10, 0.05)
-			w.wantPublished("once", 4)
-			w.wantKept(client.Copied)
-			if _, _, admitted := w.traffic(7); !admitted {
-				t.Errorf("back at %v, it has not gone on", back)
-			}
-		})
-	}
-}
-
-func TestAFolderThatMissedNoRoundAtTheUpgradeSendsItsPost(t *testing.T) {
-	t.Parallel()
-	factored.simulate(t, period, 1, func(w *testFederation) {
-		w.run()
-		w.until(3, 0.9)
-		w.post("once")
-		w.stop()
-		w.inherit()
-		w.until(4, 0.05)
-		w.run()
-		w.until(6, 0.05)
-		w.wantPublished("once", 4)
-	})
-}
 
 // A folderWithout cannot read a file, as if it had been deleted.
 type folderWithout struct {

@@ -105,6 +105,12 @@ var postEvents = map[client.Kind]string{
 }
 
 func (m *member) onEvent(e client.Event) {
+	if e.Kind == client.Kept && e.Reason == client.Missed { // a drill's members want every post out
+		m.client.Load().SendAgain(e.Post)
+		if e.Round != 0 {
+			e.Kind = client.Retry
+		}
+	}
 	kind, ok := postEvents[e.Kind]
 	if !ok {
 		return

@@ -165,7 +165,7 @@ func (s *clientRun) Build(round uint64, terms record.Terms, cutOff time.Time, nu
 		s.queued = append(s.queued, text)
 	}
 	for _, p := range s.outbox.Posts() {
-		if p.Kept() == outbox.Voided && !s.undecided {
+		if p.Kept() != 0 && !s.undecided {
 			must.Get(0, s.outbox.Release(p.ID, cutOff.Add(-time.Second)))
 			s.voided = slices.DeleteFunc(s.voided, func(id uint64) bool { return id == p.ID })
 		}
@@ -189,11 +189,12 @@ func (s *clientRun) Saved(round uint64, _ uint32, servers []int) {
 	s.w.checkReceipt(s.client, round, servers)
 }
 
-func (s *clientRun) CopyFound(bool) {
+func (s *clientRun) CopyFound() {
 	s.w.require(false, "promise 2: client %d takes its folder for a copy, and would keep its posts back", s.number)
 }
 
 func (s *clientRun) Settle(res session.Result) {
+	s.outbox.Count(res.Record.Number, res.Missed, period, s.time().Wall)
 	id, published, _ := s.outbox.Settle(res.Record, outbox.Evidence{Federation: s.w.fed.ID(), Included: res.Included, Digests: res.Digests})
 	if id != 0 && res.Record.Outcome == record.Voided {
 		s.voided = append(s.voided, id)

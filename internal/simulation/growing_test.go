@@ -1,50 +1,45 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
-	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
 )
 
-// Two censors keep a quarter of the crowd out, beside a third server that misses forwards and does not know it.
-// They let one more client in every second round. The text shows that the post was written before round 4.
-// So its sender is among those who are in its round, and were in none that was published since.
-func TestACrowdThatGrowsSlowlyDoesNotPointToAnOldPostsSender(t *testing.T) {
+// Two censors keep a source out, beside a third server that misses forwards and does not know it. The text shows
+// that the post was written before round 4, so it would point to the client that they let back in last.
+// After 20 rounds that no longer works, unless the source is told and sends the post all the same.
+func TestASourceThatIsKeptOutForLongIsAskedBeforeItsPostGoes(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "growing-crowd")
 	const text, crowd, minCrowd = "written before round 4", 8, 4
 	playQuiet(t, "", federation.Factored, crowd, minCrowd, func(w *testCluster) {
-		keptOut := uint32(crowd / 4)
-		w.servers[4].noClients = true
+		source, keptOut := w.clients[0], true
+		w.servers[4].noClients, source.undecided = true, true
 		w.drops = func(_, to int, m wire.Message) bool { _, forward := m.(*wire.Forward); return forward && to == 5 }
-		w.leaveOut(func(client uint32) bool { return client <= keptOut })
-		source := w.clients[0]
+		w.leaveOut(func(client uint32) bool { return keptOut && client == source.number })
 		must.Get(0, source.run.outbox.Add(1, text, outbox.Guards{Crowd: outbox.AnyCrowd, NoWait: true}, source.time().Wall.Add(-period)))
 
-		seen := map[uint32]bool{}
-		for n := 4; ; n++ {
-			v := w.awaitRound(n)
-			suspects := slices.DeleteFunc(slices.Concat(w.rounds[n].Buckets...), func(m receipt.SubmissionID) bool {
-				_, contributor := receipt.ContributorOf(m.Client)
-				return contributor || seen[m.Client]
-			})
-			if w.published[text] {
-				w.require(len(suspects) >= minCrowd, "promise 4: round %d has %d members, but only %d can have sent the post", n, v.Participants, len(suspects))
-				return
-			}
-			for _, m := range suspects {
-				seen[m.Client] = len(w.bulletin[n].Posts) == 0 && v.Participants >= minCrowd
-			}
-			if n%2 == 1 && keptOut > 0 {
-				keptOut--
+		n := 4
+		for missed := 0; missed < outbox.MaxMissed; n++ {
+			w.require(n < 3*outbox.MaxMissed, "the rounds are not being published")
+			if w.awaitRound(n).Outcome == record.Published {
+				missed++
 			}
 		}
+		keptOut = false
+		w.awaitRound(n + 3)
+		u := w.sent(source, uint64(n+3))
+		w.require(u != nil && admits(w.rounds[n+3], u.member), "the source is not back")
+		posts := source.run.outbox.Posts()
+		w.require(!w.published[text] && len(posts) == 1 && posts[0].Kept() == outbox.Missed, "promise 4: the old post is not kept")
+
+		source.undecided = false
+		w.awaitRound(n + 6)
+		w.require(w.published[text], "promise 2: the post does not go on its owner's word")
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/client/outbox"
 )
 
 // A changes file belongs to one version of the outbox file, and no two versions are alike. The
@@ -12,12 +14,7 @@ import (
 // writing the outbox makes earlier changes obsolete, and overwriting the old outbox erases them
 // too. The file ends with a checksum that needs no outbox, so that damage cannot pass for that.
 
-const (
-	outboxTagSize = 16
-
-	// uncheckedSize is the size that a changes file had before it had a checksum.
-	uncheckedSize = 3938
-)
+const outboxTagSize = 16
 
 func outboxTag(outboxFile []byte) []byte { return outboxFile[len(outboxFile)-outboxTagSize:] }
 
@@ -35,22 +32,65 @@ func withChecksum(body []byte) []byte {
 	return slices.Concat(body, sum[:])
 }
 
-// ApplyChanges brings s, which was opened from outboxFile, up to date. Changes to
-// another version of the outbox are ignored.
-func (id *Identity) ApplyChanges(s *State, outboxFile, file []byte) error {
-	if len(file) == uncheckedSize {
-		file = withChecksum(file)
+// ReadState reads the outbox file, and brings it up to date with the changes.
+// autosaves says whether the client is one that writes changes.
+func (id *Identity) ReadState(read func(name string) (file []byte, exists bool, err error), autosaves bool) (*State, error) {
+	outboxFile, exists, err := read(OutboxFile)
+	if err != nil {
+		return nil, err
+	} else if !exists {
+		return new(State), nil // deleting the file is how a user recovers from corruption
 	}
+	s, err := id.OpenState(outboxFile)
+	if err != nil {
+		return nil, err
+	}
+	isOld := outboxFile[0] < stateVersion
+	if !isOld && !s.HasChanges {
+		return s, nil
+	}
+	file, exists, err := read(ChangesFile)
+	switch {
+	case err != nil:
+		return nil, err
+	case isOld:
+		return s, id.convertChanges(s, outboxFile, file, exists, autosaves)
+	case !exists:
+		s.loseChanges()
+		return s, nil
+	}
+	changes, err := id.openChanges(outboxFile, file)
+	if err != nil {
+		return nil, err
+	}
+	return s, s.apply(changes)
+}
+
+// loseChanges keeps every post, because the missing changes may have cancelled any of them.
+func (s *State) loseChanges() {
+	s.HasChanges = false
+	s.Outbox.KeepAll(outbox.ChangesLost)
+}
+
+// openChanges undoes [Identity.SealChanges]. It returns nil for changes to another version of the outbox.
+func (id *Identity) openChanges(outboxFile, file []byte) ([]byte, error) {
 	body := file[:max(len(file)-sha256.Size, 0)]
 	if !bytes.Equal(file, withChecksum(body)) {
-		return errChanges
+		return nil, errChanges
 	}
 	sealed, current := bytes.CutPrefix(body, outboxTag(outboxFile))
 	if !current {
-		return nil
+		return nil, nil
 	}
 	changes, err := id.changesCipher(outboxFile).Open(nil, nil, sealed, nil)
-	if err != nil || s.Outbox.Apply(changes) != nil {
+	if err != nil {
+		return nil, errChanges
+	}
+	return changes, nil
+}
+
+func (s *State) apply(changes []byte) error {
+	if changes != nil && s.Outbox.Apply(changes) != nil {
 		return errChanges
 	}
 	return nil

@@ -30,8 +30,9 @@ const (
 )
 
 const (
-	version  = 1
-	saltSize = 16
+	identityVersion = 1
+	stateVersion    = 2 // of the outbox file, and of the changes that belong to it
+	saltSize        = 16
 )
 
 var (
@@ -45,7 +46,9 @@ var (
 	errOutbox = errors.New("the file " + OutboxFile + " is damaged: " +
 		"delete it to go on without any posts that were waiting in it")
 	errChanges = errors.New("the file " + ChangesFile + " is damaged: " +
-		"delete it to go on, which undoes your newest posts and cancellations")
+		"delete it to go on without your newest posts; older ones then wait for your word")
+	errNewer = errors.New("the file " + OutboxFile + " is damaged, or from a newer Lanternwall: " +
+		"upgrade, or delete it to go on without any posts that were waiting in it")
 )
 
 // An Identity is what a client knows from the day it joins.
@@ -71,7 +74,7 @@ func (id *Identity) Seal(passphrase string) []byte {
 	b.AddUint8(reads)
 	addString(&b, id.Proxy)
 	header := make([]byte, 2+saltSize)
-	header[0], header[1] = version, uint8(min(len(passphrase), 1))
+	header[0], header[1] = identityVersion, uint8(min(len(passphrase), 1))
 	rand.Read(header[2:])
 	return identityCipher(header, passphrase).Seal(slices.Clone(header), nil, b.BytesOrPanic(), header)
 }
@@ -82,7 +85,7 @@ func addString(b *cryptobyte.Builder, s string) {
 
 // OpenIdentity undoes [Identity.Seal].
 func OpenIdentity(file []byte, passphrase string) (*Identity, error) {
-	if len(file) < 2+saltSize || file[0] != version || file[1] > 1 {
+	if len(file) < 2+saltSize || file[0] != identityVersion || file[1] > 1 {
 		return nil, errIdentity
 	}
 	header, locked := file[:2+saltSize], file[1] == 1
@@ -145,9 +148,9 @@ type State struct {
 	Moves     [federation.Size]Move // zero for a server that has not been heard to move
 	Outbox    outbox.Outbox
 
-	// Inherited means that the outbox is from before servers remembered admissions, and that the client has
-	// not asked them about copies since.
-	Inherited bool
+	// HasChanges means that the folder has a changes file, which may be newer than this state.
+	// Without the mark, that file counts for nothing.
+	HasChanges bool
 
 	// BegunAnew means that the outbox replaces one that was lost, and has had no header yet.
 	BegunAnew bool
@@ -159,6 +162,8 @@ type State struct {
 	LastHeader [4]byte
 
 	holders [federation.Size]holder // whose the Moves are; zeros in a file from before they were noted
+
+	unremembered bool // only while converting: the outbox is from before servers remembered admissions
 }
 
 // A holder is the start of the hash of a server's identity key.
@@ -206,7 +211,7 @@ func (id *Identity) SealState(s *State) []byte {
 		plain[0] = 1
 		binary.BigEndian.PutUint32(plain[1:], s.Number)
 	}
-	if s.Inherited {
+	if s.HasChanges {
 		plain[0] |= 2
 	}
 	if s.BegunAnew {
@@ -226,16 +231,27 @@ func (id *Identity) SealState(s *State) []byte {
 		plain = append(plain, h[:]...)
 	}
 	plain = append(plain, s.LastHeader[:]...)
-	return id.outboxCipher().Seal([]byte{version}, nil, plain, []byte{version})
+	return id.outboxCipher().Seal([]byte{stateVersion}, nil, plain, []byte{stateVersion})
 }
 
-// OpenState undoes [Identity.SealState].
+// OpenState undoes [Identity.SealState]. It also converts a file of an earlier version.
 func (id *Identity) OpenState(file []byte) (*State, error) {
-	if len(file) == 0 || file[0] != version {
+	if len(file) == 0 {
 		return nil, errOutbox
+	} else if file[0] > stateVersion {
+		return nil, errNewer
 	}
 	plain, err := id.outboxCipher().Open(nil, nil, file[1:], file[:1])
-	if err != nil || !slices.Contains([]int{holdersOffset, headerOffset, stateSize}, len(plain)) {
+	if err != nil {
+		return nil, errOutbox
+	} else if file[0] == 1 {
+		return convertState(plain)
+	}
+	return parseState(plain)
+}
+
+func parseState(plain []byte) (*State, error) {
+	if len(plain) != stateSize {
 		return nil, errOutbox
 	}
 	box, err := outbox.Parse(plain[outboxOffset:holdersOffset])
@@ -243,14 +259,12 @@ func (id *Identity) OpenState(file []byte) (*State, error) {
 		return nil, errOutbox
 	}
 	s := &State{Confirmed: plain[0]&1 != 0, Number: binary.BigEndian.Uint32(plain[1:]), Outbox: *box}
-	s.Inherited = plain[0]&2 != 0 || len(plain) == holdersOffset
-	s.BegunAnew, s.Proxied = plain[0]&4 != 0, plain[0]&8 != 0
+	s.HasChanges, s.BegunAnew, s.Proxied = plain[0]&2 != 0, plain[0]&4 != 0, plain[0]&8 != 0
 	for i := range s.Moves {
 		slot := plain[movesOffset+i*moveSize:][:moveSize]
 		address, url := slot[9:][:slot[8]], slot[urlOffset+1:][:slot[urlOffset]]
 		s.Moves[i] = Move{binary.BigEndian.Uint64(slot), string(address), string(url)}
 	}
-	plain = append(plain, make([]byte, stateSize-len(plain))...) // what an older file lacks is zero
 	for i := range s.holders {
 		s.holders[i] = holder(plain[holdersOffset+i*len(holder{}):])
 	}

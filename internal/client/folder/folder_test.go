@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -39,7 +40,7 @@ func FuzzIdentity(f *testing.F) {
 }
 
 func TestChangesApplyOnlyToTheirOwnOutbox(t *testing.T) {
-	id, s := example(), new(State)
+	id, s := example(), &State{HasChanges: true}
 	older, base := id.SealState(s), id.SealState(s)
 	s.Outbox.Add(1, "a secret", outbox.Guards{}, time.Unix(1, 0))
 	changes, _ := s.Outbox.Changes(1)
@@ -51,20 +52,23 @@ func TestChangesApplyOnlyToTheirOwnOutbox(t *testing.T) {
 		posts           int
 		err             error
 	}{
-		"their own":                {base, file, 1, nil},
-		"another":                  {older, file, 0, nil},
-		"damaged":                  {base, flipped, 0, errChanges},
-		"emptied":                  {base, nil, 0, errChanges},
-		"zeroed":                   {older, make([]byte, len(file)), 0, errChanges},
-		"cut short":                {older, file[:len(file)-1], 0, errChanges},
-		"from before the checksum": {base, file[:uncheckedSize], 1, nil},
-		// Whoever has the identity and the changes, but not their outbox, cannot read them.
-		"only its tag": {outboxTag(base), file, 0, errChanges},
+		"their own":            {base, file, 1, nil},
+		"another":              {older, file, 0, nil},
+		"damaged":              {base, flipped, 0, errChanges},
+		"emptied":              {base, nil, 0, errChanges},
+		"zeroed":               {older, make([]byte, len(file)), 0, errChanges},
+		"cut short":            {older, file[:len(file)-1], 0, errChanges},
+		"without its checksum": {base, file[:len(file)-32], 0, errChanges},
 	} {
-		got := new(State)
-		if err := id.ApplyChanges(got, c.outbox, c.changes); err != c.err || len(got.Outbox.Posts()) != c.posts {
-			t.Errorf("%s: %d posts, and %v", name, len(got.Outbox.Posts()), err)
+		got, err := id.ReadState(func(name string) ([]byte, bool, error) {
+			return map[string][]byte{OutboxFile: c.outbox, ChangesFile: c.changes}[name], true, nil
+		}, true)
+		if err != c.err || err == nil && len(got.Outbox.Posts()) != c.posts {
+			t.Errorf("%s: %v", name, err)
 		}
+	}
+	if _, err := id.openChanges(outboxTag(base), file); err != errChanges {
+		t.Errorf("with the identity and the changes, but not their outbox: %v", err)
 	}
 }
 
@@ -94,8 +98,7 @@ func TestAMoveLastsAsLongAsItsServer(t *testing.T) {
 		s.Moves[0], s.Moves[1] = move, move
 		return id.SealState(s)
 	}
-	plain := must.Get(id.outboxCipher().Open(nil, nil, file(changed)[1:], []byte{version}))
-	older := id.outboxCipher().Seal([]byte{version}, nil, plain[:holdersOffset], []byte{version})
+	older := id.asVersion1(file(changed), 0)
 	for name, c := range map[string]struct {
 		file []byte
 		want Move
@@ -111,15 +114,40 @@ func TestAMoveLastsAsLongAsItsServer(t *testing.T) {
 	}
 }
 
-func TestAnOlderOutboxStaysInheritedWhenItIsWrittenAgain(t *testing.T) {
-	id := example()
-	file := id.SealState(&State{Confirmed: true, Number: 7})
-	plain := must.Get(id.outboxCipher().Open(nil, nil, file[1:], []byte{version}))
-	older := must.Get(id.OpenState(id.outboxCipher().Seal([]byte{version}, nil, plain[:holdersOffset], []byte{version})))
-	if again := must.Get(id.OpenState(id.SealState(older))); !again.Inherited || !again.Confirmed || again.Number != 7 {
-		t.Errorf("inherited %v, confirmed %v, number %d", again.Inherited, again.Confirmed, again.Number)
+// asVersion1 returns an outbox file in version 1, with that much after the slots.
+func (id *Identity) asVersion1(file []byte, tailSize int) []byte {
+	plain := must.Get(id.outboxCipher().Open(nil, nil, file[1:], file[:1]))
+	older := slices.Clone(plain[:v1SlotsOffset])
+	for slot := range slices.Chunk(plain[v1SlotsOffset+8:holdersOffset], outbox.SlotSize) {
+		older = append(older, slot[:v1SlotSize]...)
 	}
-	if must.Get(id.OpenState(file)).Inherited {
-		t.Error("a new outbox is inherited")
+	return id.outboxCipher().Seal([]byte{1}, nil, append(older, plain[holdersOffset:][:tailSize]...), []byte{1})
+}
+
+// Package client has tests with folders that older programs wrote. These are the forms that those lack.
+func TestEachFormOfVersion1IsConverted(t *testing.T) {
+	id := example()
+	for _, c := range []struct {
+		tailSize             int
+		inherited, autosaves bool
+		kept                 outbox.Reason
+	}{
+		{116, false, false, 0}, {112, false, false, 0}, {0, false, false, outbox.Upgraded},
+		{116, true, false, outbox.Upgraded}, {116, false, true, outbox.ChangesLost},
+	} {
+		s := &State{Confirmed: true, Number: 7, HasChanges: c.inherited} // the same bit
+		s.Outbox.Add(1, "text", outbox.Guards{}, time.Unix(1, 0))
+		file := id.asVersion1(id.SealState(s), c.tailSize)
+		got := must.Get(id.ReadState(func(name string) ([]byte, bool, error) { return file, name == OutboxFile, nil }, c.autosaves))
+		got = must.Get(id.OpenState(id.SealState(got)))
+		if posts := got.Outbox.Posts(); got.Number != 7 || got.HasChanges || len(posts) != 1 || posts[0].Kept() != c.kept {
+			t.Errorf("%+v: %+v", c, posts)
+		}
+	}
+	if _, err := id.OpenState(id.asVersion1(id.SealState(new(State)), 1)); err != errOutbox {
+		t.Errorf("another length: %v", err)
+	}
+	if _, err := id.OpenState([]byte{stateVersion + 1}); err != errNewer {
+		t.Errorf("a later version: %v", err)
 	}
 }

@@ -12,10 +12,12 @@ import (
 
 const (
 	// NewSlots is how many new posts the changes hold: as many as fit in a disk block of 4 KiB.
-	NewSlots = 14
+	NewSlots = 13
 
 	// ChangesSize is the length of every result of [Outbox.Changes].
-	ChangesSize = NewSlots*slotSize + Slots*(8+8)
+	ChangesSize = NewSlots*SlotSize + listSize
+
+	listSize = Slots * (8 + 8)
 )
 
 // Withdraw keeps each post that was cancelled before cutOff out of every later round. It returns
@@ -60,11 +62,11 @@ func (o *Outbox) Changes(added int) (changes []byte, ids [NewSlots]uint64) {
 // Apply brings an outbox that was parsed from a snapshot up to date, with changes made since that
 // very snapshot. A post that the changes no longer list was published.
 func (o *Outbox) Apply(changes []byte) error {
-	if len(changes) != ChangesSize {
+	if len(changes) < listSize || (len(changes)-listSize)%SlotSize != 0 {
 		return errMalformed
 	}
 	known, s := o.Posts(), cryptobyte.String(changes)
-	for range NewSlots {
+	for len(s) > listSize {
 		var p Post
 		if !p.decode(&s) || p.sent == 1 {
 			return errMalformed

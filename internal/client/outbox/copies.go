@@ -11,17 +11,20 @@ import (
 // (docs/protocol.md, "An old or copied folder").
 
 // Nonces gives each post its nonce for each round. Every copy of a folder gives the same. A nonce depends on
-// the post's ID, which is erased with the post, so the secret alone does not show who wrote a published post.
+// the post's salt, which is erased with the post. Without it, the secret and the ID do not show who wrote a post.
 type Nonces struct {
 	Secret [32]byte
 	Max    uint64 // the largest nonce that the table has room for, which is one less than a power of two
 }
 
-func (n Nonces) of(id, round uint64) uint64 {
-	var buffer [80]byte
+func (n Nonces) of(p *Post, round uint64) uint64 {
+	var buffer [96]byte
 	defer clear(buffer[:])
 	b := append(append(buffer[:0], "lanternwall/v1 post nonce\x00"...), n.Secret[:]...)
-	hash := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, id), round))
+	for _, word := range [...]uint64{p.ID, p.salt[0], p.salt[1], round} {
+		b = binary.BigEndian.AppendUint64(b, word)
+	}
+	hash := sha256.Sum256(b)
 	return binary.BigEndian.Uint64(hash[:]) & n.Max
 }
 
@@ -33,7 +36,7 @@ func (o *Outbox) SettleCopy(r *record.Record, e Evidence, n Nonces) (id uint64) 
 	}
 	var listed [Slots]int
 	for i, p := range o.slots {
-		p.Nonce = n.of(p.ID, r.Number)
+		p.Nonce = n.of(&p, r.Number)
 		listed[i] = lessOrEqual(1, p.ID) & hasDigest(p.Hash(e.Federation, r.Number), e.Digests)
 	}
 	return o.remove(listed)

@@ -78,6 +78,17 @@ func (o *Outbox) Wait() int {
 	return int(max(o.firstRound+o.newcomerWait, o.unused) - o.unused)
 }
 
+// MarkFound marks the posts that are here now, when the client has started or woken. Their owner
+// may want to cancel them, so they stay out of each round that is [NextRound.InGrace].
+func (o *Outbox) MarkFound() {
+	for i := range o.slots {
+		o.slots[i].found = uint8(lessOrEqual(1, o.slots[i].ID))
+	}
+}
+
+// Found reports whether [Outbox.MarkFound] has marked the post.
+func (p *Post) Found() bool { return p.found == 1 }
+
 // A forecast is the crowd to expect in a round. It is the crowd in the record that carried the
 // round's terms, because everyone who takes part has that record. A client's entry decides whether
 // the client has a newer record, and could use that to sort its suspects into two rounds.

@@ -134,6 +134,7 @@ func TestSweepingLeavesNoTrace(t *testing.T) {
 				want = append(want, id)
 			} else {
 				never.Add(id, fmt.Sprint("post ", i), g, written)
+				never.slots[never.length()-1].salt = box.slots[i].salt
 			}
 		}
 		swept := box.Sweep()

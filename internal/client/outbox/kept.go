@@ -11,14 +11,43 @@ import (
 // A Reason says why a post is kept. The zero Reason means that it is not.
 type Reason uint8
 
-// The reasons.
+// The reasons. Each is one bit, since a post may have several.
 const (
 	// Voided means that the post's round was voided. Servers may have read the text, and
 	// would see in which crowd it came back.
-	Voided Reason = 1
+	Voided Reason = 1 << iota
 	// Copied means that another copy of the folder has taken part, and may have published the post.
-	Copied Reason = 2
+	Copied
+	// ChangesLost means that the folder has lost its newest changes, which may have cancelled the post.
+	ChangesLost
+	// Upgraded means that the post is from before servers remembered admissions. Nobody can tell
+	// whether it has been published from a backup of the folder.
+	Upgraded
+	// Missed means that the client has missed [MaxMissed] rounds while the post waited.
+	Missed
+
+	allReasons = Missed<<1 - 1
 )
+
+// MaxMissed is how many published rounds a client may miss before its waiting posts are kept.
+const MaxMissed = 20
+
+// gravest returns the one of a set of reasons that the owner is told: Copied, or else the first.
+func (r Reason) gravest() Reason {
+	r &^= Voided & (r >> 1)
+	return r & -r
+}
+
+var whyKept = map[Reason]string{
+	Voided:      "its round was voided, and servers may have read it: sending it again could identify you",
+	Copied:      "another copy of the folder may have published it already: sending it again could identify you",
+	ChangesLost: "the folder has lost its newest changes, so you may have cancelled it: send it only if you still want it published",
+	Upgraded:    "it was written with an older version of Lanternwall: send it, unless you have also used a backup or a copy of this folder",
+	Missed:      "the client missed 20 rounds or more while it waited: if its text shows its age, sending it now could identify you",
+}
+
+// Why explains the reason to the post's owner, in a sentence.
+func (r Reason) Why() string { return whyKept[r] }
 
 // ErrNotKept is returned by [Outbox.Release].
 var ErrNotKept = errors.New("that post is not being kept: it needs no word from you")
@@ -28,16 +57,52 @@ func (p *Post) Kept() Reason {
 	if p.Sent() || p.Cancelling() {
 		return 0
 	}
-	return p.kept
+	return p.kept.gravest()
 }
 
-// KeepAll keeps every post, for the reason [Copied]. It returns the IDs of those that now wait for their
-// owner, with zeros for the other slots. A post that is in a round waits only if that round lacks it.
-func (o *Outbox) KeepAll() (ids [Slots]uint64) {
+// KeepAll keeps every post. It returns the IDs of those that now wait for their owner, with zeros
+// for the other slots. A post that is in a round waits only if that round lacks it.
+func (o *Outbox) KeepAll(why Reason) (ids [Slots]uint64) {
 	for i := range o.slots {
 		p := &o.slots[i]
-		p.kept = Copied & Reason(-lessOrEqual(1, p.ID))
-		ids[i] = p.ID & -uint64(equal(p.cancelledAt, 0)&^int(p.sent))
+		p.kept |= why & Reason(-lessOrEqual(1, p.ID))
+		ids[i] = p.ID & -uint64(p.atRest())
+	}
+	return ids
+}
+
+// atRest returns 1 if the post is neither in a round nor cancelled.
+func (p *Post) atRest() int { return equal(p.cancelledAt, 0) &^ int(p.sent) }
+
+// Count counts the rounds that the client has missed, up to one that it is about to settle. missed says
+// whether that one was published without the client. Rounds that were skipped count too, whatever became of them.
+// Count keeps each post that has waited through [MaxMissed] such rounds. If it has counted any, it returns the IDs of the
+// posts that newly wait for their owner, with zeros for the other slots.
+//
+// Taking part does not begin the count again, or an attacker could admit a client in just the rounds
+// for which its post is not ready.
+func (o *Outbox) Count(round uint64, missed bool, period time.Duration, now time.Time) (ids []uint64) {
+	if round < o.counted { // after a restart
+		return nil
+	}
+	rounds, each := round-o.counted, uint64(period.Milliseconds())
+	if o.counted = round + 1; missed {
+		rounds++
+	}
+	if rounds == 0 {
+		return nil
+	}
+	ids = make([]uint64, Slots)
+	for i := range o.slots {
+		p := &o.slots[i]
+		// Rounds from before a post was written do not count, so its count is never more than its age.
+		age := (milliseconds(now) - least(p.writtenAt, milliseconds(now))) & -uint64(lessOrEqual(1, p.ID))
+		before := uint64(p.missed)
+		room := least(age, MaxMissed*each)
+		after := before + least(min(rounds, MaxMissed)*each, room-least(before, room))
+		isOver := 1 - lessOrEqual(after, (MaxMissed-1)*each)
+		ids[i] = p.ID & -uint64(isOver&p.atRest()&equal(uint64(p.kept), 0))
+		p.missed, p.kept = uint32(after), p.kept|Missed&Reason(-isOver)
 	}
 	return ids
 }
@@ -50,7 +115,10 @@ func (o *Outbox) Release(id uint64, now time.Time) error {
 			if p.Kept() == 0 {
 				return ErrNotKept
 			}
-			p.kept, p.writtenAt = 0, milliseconds(now)
+			p.kept, p.missed, p.found, p.writtenAt = 0, 0, 0, milliseconds(now)
+			if p.salt == [2]uint64{} { // it is from before salts, and servers may have seen one of its nonces
+				p.salt = newSalt()
+			}
 			return nil
 		}
 	}

@@ -22,7 +22,7 @@ func TestAReleasedPostMissesARoundWhoseCutOffHasPassed(t *testing.T) {
 
 func TestAnUnknownReasonIsRefused(t *testing.T) {
 	box := Outbox{slots: [Slots]Post{queued(1, "x")}}
-	box.slots[0].kept = 3
+	box.slots[0].kept = allReasons + 1
 	if _, err := Parse(box.Snapshot()); err == nil {
 		t.Error("it was taken")
 	}

@@ -2,13 +2,14 @@
 // be sent (docs/protocol.md, "The outbox"). It has no clock, so no timeout can
 // make it send a post twice: only a round's record moves a post on.
 //
-// What the client does every round (Take, Sweep, Snapshot and Settle) or every few
+// What the client does every round (Take, Sweep, Snapshot, Count and Settle) or every few
 // seconds (Withdraw and Changes) has no branch or address that depends on the queue.
 // A server can time a client's next message after handing it a record.
 package outbox
 
 import (
 	"cmp"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"math/bits"
@@ -37,7 +38,11 @@ type Post struct {
 	cancelledAt     uint64 // in the same unit, or zero if not cancelled
 	minCrowd        uint16 // the smallest crowd that it may go in
 	hasNewcomerWait uint8  // 1 or 0
-	kept            Reason // unless this is zero, it goes in no further round
+	kept            Reason // a set of reasons; unless it is empty, the post goes in no further round
+
+	salt   [2]uint64 // random, and hashed into the nonce
+	missed uint32    // the periods of the rounds that the client has missed while this post waited, in milliseconds
+	found  uint8     // 1 if it was here at the last start or wake; this is in no snapshot
 }
 
 // setIf makes p a copy of q if when is 1, and leaves p alone if when is 0. It takes constant time.
@@ -53,6 +58,10 @@ func (p *Post) setIf(when int, q *Post) {
 	p.minCrowd ^= (p.minCrowd ^ q.minCrowd) & uint16(mask)
 	p.hasNewcomerWait ^= (p.hasNewcomerWait ^ q.hasNewcomerWait) & uint8(mask)
 	p.kept ^= (p.kept ^ q.kept) & Reason(mask)
+	p.salt[0] ^= (p.salt[0] ^ q.salt[0]) & mask
+	p.salt[1] ^= (p.salt[1] ^ q.salt[1]) & mask
+	p.missed ^= (p.missed ^ q.missed) & uint32(mask)
+	p.found ^= (p.found ^ q.found) & uint8(mask)
 	for i := 0; i < record.MaxText; i += 8 {
 		a, b := binary.LittleEndian.Uint64(p.Text[i:]), binary.LittleEndian.Uint64(q.Text[i:])
 		binary.LittleEndian.PutUint64(p.Text[i:], a^(a^b)&mask)
@@ -67,10 +76,14 @@ func lessOrEqual(a, b uint64) int {
 
 func equal(a, b uint64) int { return lessOrEqual(a^b, 0) }
 
+// least returns the smaller of a and b, in constant time.
+func least(a, b uint64) uint64 { return b ^ (a^b)&-uint64(lessOrEqual(a, b)) }
+
 // The zero Outbox is empty, and has used no round.
 type Outbox struct {
-	unused uint64      // no header has been made for this round or a later one
-	slots  [Slots]Post // oldest first, and unused ones last
+	unused  uint64      // no header has been made for this round or a later one
+	counted uint64      // [Outbox.Count] has counted every round before this one
+	slots   [Slots]Post // oldest first, and unused ones last
 
 	// These are in no snapshot.
 	newcomerWait, firstRound uint64      // in rounds; the round of the first Take, or zero
@@ -109,11 +122,18 @@ func (o *Outbox) Add(id uint64, text string, g Guards, now time.Time) error {
 		return ErrFull
 	}
 	padded := record.Pad(record.Post{Text: text})
-	o.slots[n] = Post{ID: id, Padded: padded, writtenAt: milliseconds(now), minCrowd: minCrowds[g.Crowd]}
+	o.slots[n] = Post{ID: id, Padded: padded, writtenAt: milliseconds(now), minCrowd: minCrowds[g.Crowd], salt: newSalt()}
 	if !g.NoWait {
 		o.slots[n].hasNewcomerWait = 1
 	}
 	return nil
+}
+
+func newSalt() [2]uint64 {
+	var b [16]byte
+	defer clear(b[:])
+	rand.Read(b[:])
+	return [2]uint64{binary.BigEndian.Uint64(b[:]), binary.BigEndian.Uint64(b[8:])}
 }
 
 func milliseconds(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }
@@ -125,6 +145,7 @@ type NextRound struct {
 	CutOff, Now time.Time
 	Random      uint16 // fresh and random; the post goes if Random < Chance
 	Nonces      Nonces
+	InGrace     bool // the posts that [Outbox.MarkFound] has marked stay out
 }
 
 // Take uses up a round, and returns the post to send in it, or the zero Post. The
@@ -139,16 +160,20 @@ func (o *Outbox) Take(t NextRound) (taken Post) {
 	o.unused, o.firstRound = t.Round+1, cmp.Or(o.firstRound, t.Round)
 	cutOff, now := milliseconds(t.CutOff), milliseconds(t.Now)
 	searching := lessOrEqual(uint64(t.Random)+1, uint64(t.Chance))
+	inGrace := 0
+	if t.InGrace {
+		inGrace = 1
+	}
 	for i := range o.slots {
 		p := &o.slots[i]
 		selected := searching & lessOrEqual(1, p.ID) & lessOrEqual(p.round, t.Round) &^ int(p.sent) &^
 			lessOrEqual(cutOff, p.writtenAt)
-		selected &^= o.held(p, t.Round) | p.cancelledBefore(cutOff, now) | lessOrEqual(1, uint64(p.kept))
+		selected &^= o.held(p, t.Round) | p.cancelledBefore(cutOff, now) | lessOrEqual(1, uint64(p.kept)) | inGrace&int(p.found)
 		searching &^= selected
 		// If the clock has been set back, a post must not wait for the clock to catch up.
 		p.writtenAt ^= (p.writtenAt ^ now) & -uint64(lessOrEqual(now, p.writtenAt))
 		marked := *p
-		marked.sent, marked.round, marked.Nonce = 1, t.Round, t.Nonces.of(p.ID, t.Round)
+		marked.sent, marked.round, marked.Nonce = 1, t.Round, t.Nonces.of(p, t.Round)
 		p.setIf(selected, &marked)
 		taken.setIf(selected, &marked)
 	}
@@ -180,7 +205,7 @@ func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool
 	// which the network can decide. Everyone in the round after has the record, for its terms.
 	sent.sent, sent.round, sent.Nonce = 0, r.Number+2, 0
 	if r.Outcome == record.Voided {
-		sent.kept = max(sent.kept, Voided)
+		sent.kept |= Voided
 	}
 	var gone [Slots]int
 	for i := range o.slots {
@@ -190,7 +215,7 @@ func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool
 		p.setIf(selected, &sent)
 	}
 	o.remove(gone)
-	return sent.ID, listed == 1, sent.kept
+	return sent.ID, listed == 1, sent.kept.gravest()
 }
 
 // remove overwrites the first post for which selected has 1, if any, and closes the gap. It returns that post's ID.
@@ -219,10 +244,11 @@ func hasDigest(hash [32]byte, digests record.Digests) (listed int) {
 }
 
 const (
-	slotSize = 8 + 1 + 8 + 8 + 8 + 2 + 1 + 8 + 1 + record.MaxText
+	// SlotSize is the length of a post in a snapshot, or in the changes.
+	SlotSize = 8 + 1 + 8 + 8 + 8 + 2 + 1 + 8 + 1 + record.MaxText + 16 + 4
 
 	// SnapshotSize is the length of every snapshot.
-	SnapshotSize = 8 + Slots*slotSize
+	SnapshotSize = 8 + 8 + Slots*SlotSize
 )
 
 var errMalformed = errors.New("malformed outbox")
@@ -238,20 +264,24 @@ func (p *Post) encode(b *cryptobyte.Builder) {
 	b.AddUint64(p.Nonce)
 	b.AddUint8(p.Length)
 	b.AddBytes(p.Text[:])
+	b.AddUint64(p.salt[0])
+	b.AddUint64(p.salt[1])
+	b.AddUint32(p.missed)
 }
 
 // decode reads a slot, and reports whether the slot is unused or holds a valid post.
 func (p *Post) decode(s *cryptobyte.String) bool {
 	if !s.ReadUint64(&p.ID) || !s.ReadUint8(&p.sent) || !s.ReadUint64(&p.round) || !s.ReadUint64(&p.writtenAt) ||
 		!s.ReadUint64(&p.cancelledAt) || !s.ReadUint16(&p.minCrowd) || !s.ReadUint8(&p.hasNewcomerWait) ||
-		!s.ReadUint64(&p.Nonce) || !s.ReadUint8(&p.Length) || !s.CopyBytes(p.Text[:]) {
+		!s.ReadUint64(&p.Nonce) || !s.ReadUint8(&p.Length) || !s.CopyBytes(p.Text[:]) ||
+		!s.ReadUint64(&p.salt[0]) || !s.ReadUint64(&p.salt[1]) || !s.ReadUint32(&p.missed) {
 		return false
 	}
 	p.sent, p.kept = p.sent&1, Reason(p.sent>>1)
 	if p.ID == 0 {
 		return true
 	}
-	if !slices.Contains(minCrowds, p.minCrowd) || p.hasNewcomerWait > 1 || p.kept > Copied ||
+	if !slices.Contains(minCrowds, p.minCrowd) || p.hasNewcomerWait > 1 || p.kept > allReasons ||
 		record.CheckText(p.Post().Text) != nil {
 		return false
 	}
@@ -263,6 +293,7 @@ func (p *Post) decode(s *cryptobyte.String) bool {
 func (o *Outbox) Snapshot() []byte {
 	b := cryptobyte.NewFixedBuilder(make([]byte, 0, SnapshotSize))
 	b.AddUint64(o.unused)
+	b.AddUint64(o.counted)
 	for i := range o.slots {
 		o.slots[i].encode(b)
 	}
@@ -272,7 +303,7 @@ func (o *Outbox) Snapshot() []byte {
 // Parse decodes a snapshot.
 func Parse(snapshot []byte) (*Outbox, error) {
 	o, s := new(Outbox), cryptobyte.String(snapshot)
-	if !s.ReadUint64(&o.unused) {
+	if !s.ReadUint64(&o.unused) || !s.ReadUint64(&o.counted) {
 		return nil, errMalformed
 	}
 	for i := range o.slots {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
@@ -36,6 +37,8 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		"cancelled":      {{ID: 1, Padded: queued(1, "b").Padded, cancelledAt: 1}, queued(2, "c"), {ID: 3, Padded: queued(3, "d").Padded, cancelledAt: 1}, queued(4, "e")},
 		"cancelled late": {{ID: 1, Padded: queued(1, "b").Padded, cancelledAt: uint64(later.UnixMilli())}},
 		"kept":           {{ID: 1, Padded: queued(1, "b").Padded, kept: Voided}},
+		"found":          {{ID: 1, Padded: queued(1, "b").Padded, found: 1}},
+		"missed":         {{ID: 1, Padded: queued(1, "b").Padded, minCrowd: 10000, missed: 19 * 60_000}},
 		"by a copy":      {queued(1, "b"), queued(2, "y")},
 		"lost":           {queued(1, "b")},
 	}
@@ -45,14 +48,16 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		settle(&box, 3, 500)
 		box.Withdraw(later, later)
 		box.Changes(map[string]int{"published": 2, "cancelled": 3, "lost": 1}[name])
-		p := box.Take(anyRound(5, 9))
+		next := anyRound(5, 9)
+		next.InGrace = true
+		p := box.Take(next)
 		for _, tables := range []federation.Tables{federation.Whole, federation.Factored} {
 			fed := &federation.Federation{Tables: tables}
 			encoder.For(fed, 5, record.Terms{Capacity: federation.MinWidth}).Fill(submission.NewDraft(fed.ID(), 5, 1), &p.Padded)
 		}
 		box.Sweep()
 		box.Snapshot()
-		posts := []record.Post{{Text: "a", Nonce: 9}, {Text: "y", Nonce: nonces(9).of(2, 5)}, {Text: long, Nonce: nonces(9).of(1, 5)}}
+		posts := []record.Post{{Text: "a", Nonce: 9}, {Text: "y", Nonce: nonces(9).of(&Post{ID: 2}, 5)}, {Text: long, Nonce: nonces(9).of(&Post{ID: 1}, 5)}}
 		r := &record.Record{Number: 5, Verdict: record.Verdict{Outcome: record.Published}, Posts: posts}
 		box.Settle(r, byDigests(r))
 		box.SettleCopy(r, byDigests(r), nonces(9))
@@ -60,7 +65,9 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		box.Sweep()
 		box.Settle(&record.Record{Number: 6, Verdict: r.Verdict}, Evidence{Included: true})
 		box.Take(anyRound(7, 9))
-		box.KeepAll()
+		box.Count(7, true, time.Minute, later)
+		box.MarkFound()
+		box.KeepAll(Copied)
 		box.Settle(&record.Record{Number: 7, Verdict: record.Verdict{Outcome: record.Voided}}, Evidence{})
 		return
 	}

@@ -34,7 +34,6 @@ type copyFinder struct {
 	afterAborts uint64
 
 	// These end with the first header.
-	inherited bool            // as in Config, until a copy is found
 	emptyAt   time.Time       // when a lost outbox was begun anew, or zero
 	earlier   perServer[bool] // the report's admission is from before emptyAt
 	notBefore time.Time       // no header is made before then
@@ -47,9 +46,8 @@ func (c *copyFinder) onStatus(l *Link) {
 	*c.earlier.of(l.peer) = c.predatesOutbox(l.status)
 	if c.servers.count(c.reportsCopy) >= MinAgreeing {
 		if !c.found {
-			c.queue.CopyFound(c.servers.count(c.namesCopy) >= MinAgreeing)
+			c.queue.CopyFound()
 		}
-		c.inherited = false
 		c.found, c.reports, c.own = true, perServer[*wire.Status]{}, [2]receipt.Admission{}
 	}
 }
@@ -64,7 +62,7 @@ func (c *copyFinder) predatesOutbox(s *wire.Status) bool {
 func (c *copyFinder) onBuild(round uint64, id receipt.SubmissionID) {
 	if c.queue.Unsent() > round {
 		c.own[round%2], c.hasBuilt, c.found = id.In(round), true, false
-		c.inherited, c.emptyAt = false, time.Time{}
+		c.emptyAt = time.Time{}
 	}
 }
 
@@ -96,15 +94,8 @@ func (c *copyFinder) nextInTurn() uint64 { return max(c.queue.Unsent(), c.afterA
 // copy, whose original still runs. That one disregards rounds that close within three periods of its start.
 func (c *copyFinder) hasWaited() bool { return c.clock.due(c.notBefore) }
 
-// reportsCopy reports whether a server names a copy, or cannot rule one out. It cannot if it knows of no
-// admission, and has published a round in which a copy of an inherited outbox could have been unremembered.
+// reportsCopy reports whether a server names an admission that was not this folder's.
 func (c *copyFinder) reportsCopy(p *peer) bool {
-	report := *c.reports.of(p)
-	return c.namesCopy(p) || c.inherited && report != nil && report.Last.Round == 0 && report.Next > c.queue.Unsent()
-}
-
-// namesCopy reports whether a server names an admission that was not this folder's.
-func (c *copyFinder) namesCopy(p *peer) bool {
 	report := *c.reports.of(p)
 	if report == nil || report.Last.Round == 0 || *c.earlier.of(p) {
 		return false
@@ -118,14 +109,7 @@ func (c *copyFinder) namesCopy(p *peer) bool {
 func (c *copyFinder) clears(p *peer, round uint64) bool {
 	report := *c.reports.of(p)
 	return report != nil && !report.Stalled && report.Next >= max(round-1, c.unseen) && report.Last.Round < round &&
-		!c.reportsCopy(p) && !c.mayHaveForgotten(report, round)
-}
-
-// mayHaveForgotten reports whether a copy of an inherited outbox could be in this round or an earlier one, unknown
-// to a server. It cannot if the outbox has missed no round, and the server was upgraded before this one's cut-off.
-func (c *copyFinder) mayHaveForgotten(report *wire.Status, round uint64) bool {
-	isInTime := time.UnixMilli(int64(report.Now)).Before(c.cutOff(c.schedule.round(round).terms))
-	return c.inherited && report.Last.Round == 0 && (round > c.queue.Unsent() || !isInTime)
+		!c.reportsCopy(p)
 }
 
 func (c *copyFinder) countClearing(round uint64) int {

@@ -22,8 +22,8 @@ type Queue interface {
 	// Settle hands over the result of each round that the client follows.
 	Settle(Result)
 	// CopyFound says that another copy of the folder has taken part. It may have published any post
-	// that is now waiting. Unless it is proved, servers only cannot rule that out.
-	CopyFound(proved bool)
+	// that is now waiting.
+	CopyFound()
 }
 
 // A Result is a verified record, with what it means for the client's submission.
@@ -35,5 +35,6 @@ type Result struct {
 	Included bool
 	Digests  record.Digests
 
-	Why string // why a post would be missing
+	Missed bool   // the round was published, and the client has no receipt for it
+	Why    string // why a post would be missing
 }

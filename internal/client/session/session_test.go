@@ -43,7 +43,7 @@ func (s *testSession) Dial(*Link, int) Socket      { return nopSocket{} }
 func (s *testSession) Unused() uint64              { return s.unused }
 func (s *testSession) Unsent() uint64              { return s.unused }
 func (s *testSession) Saved(uint64, uint32, []int) {}
-func (s *testSession) CopyFound(bool)              {}
+func (s *testSession) CopyFound()                  {}
 func (s *testSession) Settle(Result)               {}
 func (s *testSession) Build(round uint64, _ record.Terms, _ time.Time, _ uint32) (*submission.Submission, error) {
 	s.unused = round + 1

@@ -21,6 +21,7 @@ type settler struct {
 func (s *settler) result(v *update.Verified) (res Result, settled bool) {
 	r := v.Record
 	res = Result{Record: r, Digests: v.Digests, Why: s.whyMissing(r)}
+	res.Missed = r.Outcome == record.Published && !s.uploader.hasReceipt(r.Number)
 	res.Included = s.uploader.hasReceipt(r.Number) && r.Outcome == record.Published && r.Unrecovered == 0 &&
 		!slices.Contains(r.Convicted, s.uploader.uploadTo(r.Number).submissionID.Client)
 	if settled = res.Included || v.Complete() || !s.uploader.mayHaveBuilt(r.Number) && !s.copies.mayMiss(r.Number); settled {

@@ -31,7 +31,7 @@ func cancelInACopy(t *testing.T, isKnown bool) {
 	var state folder.State
 	check(t, state.Outbox.Add(1, "a post", client.Unguarded, time.Unix(1, 0)))
 	if isKnown {
-		state.Outbox.KeepAll()
+		state.Outbox.KeepAll(client.Copied)
 	}
 	check(t, os.WriteFile(filepath.Join(dir, folder.OutboxFile), id.SealState(&state), 0o600))
 	resume(t, dir, cfg)
