@@ -39,6 +39,7 @@ Ctrl-C ends the ceremony for everyone.`,
 		Args:    cobra.NoArgs,
 	}
 	home, rules := folderFlag(cmd, "the server's"), rulesFlags(cmd)
+	jammingFlag(cmd)
 	timeout := cmd.Flags().Duration("timeout", time.Hour, "how long all seven have to join and confirm")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *timeout <= 0 {
@@ -60,11 +61,12 @@ func joinCeremonyCommand() *cobra.Command {
 			return ceremony.Join(cmd.Context(), terminalOperator(cmd, *home), address)
 		})
 	home = folderFlag(cmd, "the server's")
+	jammingFlag(cmd)
 	return cmd
 }
 
 func terminalOperator(cmd *cobra.Command, home string) ceremony.Terminal {
-	return ceremony.Terminal{Home: home, In: cmd.InOrStdin(), Out: cmd.OutOrStdout()}
+	return ceremony.Terminal{Home: home, In: cmd.InOrStdin(), Out: cmd.OutOrStdout(), AcceptsJamming: acceptsJamming(cmd)}
 }
 
 // addressCommand returns a command whose one argument is a ceremony's address.

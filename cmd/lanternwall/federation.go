@@ -2,12 +2,14 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 )
 
 func federationCommand() *cobra.Command {
@@ -34,6 +36,9 @@ or to change the period or the minimum crowd.`,
 			if err != nil {
 				return err
 			}
+			if err := confirmTables(cmd, fed.Tables); err != nil {
+				return err
+			}
 			if err := operator.Save(out, fed); err != nil {
 				return err
 			}
@@ -42,8 +47,27 @@ or to change the period or the minimum crowd.`,
 		},
 	}
 	rules = rulesFlags(cmd)
+	jammingFlag(cmd)
 	cmd.Flags().StringVar(&out, "out", "federation.toml", "the `FILE` to write")
 	return cmd
+}
+
+// jammingFlag adds the flag that [confirmTables] reads.
+func jammingFlag(cmd *cobra.Command) {
+	cmd.Flags().Bool(operator.JammingFlag, false, "with whole tables: say that you know that members can jam them, and do not ask")
+}
+
+func acceptsJamming(cmd *cobra.Command) bool {
+	accepts, _ := cmd.Flags().GetBool(operator.JammingFlag)
+	return accepts
+}
+
+// confirmTables must succeed in every command by which an operator agrees to a kind of table.
+func confirmTables(cmd *cobra.Command, tables federation.Tables) error {
+	if acceptsJamming(cmd) {
+		return nil
+	}
+	return operator.ConfirmTables(cmd.Context(), cmd.InOrStdin(), cmd.ErrOrStderr(), tables)
 }
 
 // rulesFlags adds the flags for a new federation's rules, and returns a function that reads them.
@@ -106,10 +130,17 @@ differ from the file already installed. Of two versions it keeps the newer.`,
 	home := folderFlag(cmd, "the server's")
 	fingerprint := cmd.Flags().String("fingerprint", "", "the 64 `DIGITS` that all seven have compared")
 	cmd.MarkFlagRequired("fingerprint")
+	jammingFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		fed, err := federation.Load(args[0])
 		if err != nil {
 			return err
+		}
+		// An operator who only brings the file up to date has agreed before.
+		if old, err := federation.Load(filepath.Join(*home, homedir.FederationFile)); err != nil || old.Tables != fed.Tables {
+			if err := confirmTables(cmd, fed.Tables); err != nil {
+				return err
+			}
 		}
 		n, err := operator.InstallFederation(cmd.OutOrStdout(), *home, fed, *fingerprint)
 		if err != nil {

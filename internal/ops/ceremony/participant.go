@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -46,7 +45,7 @@ func (p *participant) run(ctx context.Context, call callFunc) error {
 		}
 		if err == nil && p.fed == nil && v.Federation != "" {
 			if err = p.showFederation(v.Federation); err == nil {
-				go func() { answer <- p.readAnswer() }()
+				p.ask(answer)
 			}
 		}
 		if ctx.Err() != nil {
@@ -61,11 +60,17 @@ func (p *participant) run(ctx context.Context, call callFunc) error {
 		case <-ctx.Done():
 		case <-time.After(pollInterval):
 		case word := <-answer:
-			switch word {
-			case "yes":
+			switch {
+			case word == "yes" && p.mustAskOfJamming():
+				p.AcceptsJamming = true
+				p.ask(answer)
+			case word == "yes":
 				r.Confirmed = p.fed.Fingerprint()
-			case "no":
+			case word == "no":
 				call(ctx, request{Abort: true})
+				if p.mustAskOfJamming() {
+					return errors.New("you did not accept whole tables. " + nothingChanged + ": agree on the rules, and open a new ceremony")
+				}
 				return errors.New("you did not confirm. " + nothingChanged + ": find out what differed, and then have another operator open a new ceremony")
 			default:
 				return errors.New("there is no keyboard to confirm from. " + nothingChanged + ": run this in a terminal, or with `docker run -it`")
@@ -107,20 +112,24 @@ func (p *participant) showFederation(file string) error {
 	p.fed = fed
 	fmt.Fprintln(p.Out)
 	operator.Describe(p.Out, fed, nil)
-	fmt.Fprintf(p.Out, "\nYou are server %d. On a call on which you know all six voices, read out the rules, the names and the whole fingerprint.\n"+
-		"Has each of the six said that their screen shows the same? Type yes or no.\n", n)
 	return nil
 }
 
-// readAnswer returns yes or no, or nothing if the input has ended.
-func (p *participant) readAnswer() string {
-	for p.input.Scan() {
-		if word := strings.ToLower(strings.TrimSpace(p.input.Text())); word == "yes" || word == "no" {
-			return word
-		}
-		fmt.Fprintln(p.Out, "Type yes or no.")
+// mustAskOfJamming reports whether the next answer is to [operator.JammingQuestion].
+func (p *participant) mustAskOfJamming() bool {
+	return p.fed.Tables == federation.Whole && !p.AcceptsJamming
+}
+
+// ask puts the next question, and sends its answer when that comes.
+func (p *participant) ask(answer chan<- string) {
+	if p.mustAskOfJamming() {
+		fmt.Fprintf(p.Out, "\n%s\n", operator.JammingQuestion)
+	} else {
+		n, _ := p.fed.Number(p.key)
+		fmt.Fprintf(p.Out, "\nYou are server %d. On a call on which you know all six voices, read out the rules, the names and the whole fingerprint.\n"+
+			"Has each of the six said that their screen shows the same? Type yes or no.\n", n)
 	}
-	return ""
+	go func() { answer <- operator.ReadYesOrNo(p.input, p.Out) }()
 }
 
 // printProgress writes what is new in v. It prints at most two lines for each participant, so that

@@ -288,7 +288,7 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 	}
 	fmt.Fprintf(w, "A member that is away for %v expires, and rejoins by itself.\n", f.MaxAbsence())
 	if f.Tables == federation.Whole {
-		fmt.Fprintf(w, "Tables are whole, and made for %d posts: %d when it is quiet, and at most %d.\n",
+		fmt.Fprintf(w, "Tables are whole, and made for %d posts: %d when it is quiet, and at most %d. Members can jam them.\n",
 			f.Capacity, f.QuietCapacity, f.Ceiling)
 	} else {
 		fmt.Fprintf(w, "Tables are factored, for a capacity of %d. They take a burst of %d posts, and grow with the members.\n",
