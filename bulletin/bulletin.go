@@ -32,7 +32,7 @@ var ErrNotPublished = errors.New("not published yet")
 
 // A NotPublishedError is an [ErrNotPublished] that says how fresh it is.
 type NotPublishedError struct {
-	Age time.Duration // zero from a server; from a mirror, how long ago a server last said so
+	Age time.Duration // how long before the question that was known; servers and mirrors always say zero
 }
 
 func (e *NotPublishedError) Error() string { return ErrNotPublished.Error() }

@@ -135,17 +135,11 @@ func (w *watcher) read(ctx context.Context, server int) {
 }
 
 // question keeps asking a server for the newest round, often enough to catch it as it comes back.
-// It records each new answer at once, and the same answer once a second.
 func (w *watcher) question(ctx context.Context, server int) {
-	var last history.Answer
 	for wait.Sleep(ctx, 100*time.Millisecond) {
 		asked := history.Now()
-		round, err := newestRound(ctx, w.Federation.Server(server).URL)
-		if err != nil {
-			last = history.Answer{}
-		} else if round != last.Round || asked > last.Asked+1 {
-			last = history.Answer{Server: server, Asked: asked, Round: round}
-			w.recorder.Measure(history.Measurement{Answer: &last})
+		if round, err := newestRound(ctx, w.Federation.Server(server).URL); err == nil {
+			w.recorder.Measure(history.Measurement{Answer: &history.Answer{Server: server, Asked: asked, Round: round}})
 		}
 	}
 }

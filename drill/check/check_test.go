@@ -268,6 +268,7 @@ var violationCases = []violationCase{
 	{"catches_up", "server 3 is well, but never served", func(s *scenario) { s.round(lastRound, atServer(3, remove)) }},
 	{"fresh_answers", "called round 4 the newest", func(s *scenario) { s.fault("rollback", 45, 55, 1); s.answer(1, 55.1, 4) }},
 	{"fresh_answers", "21.0 s after the next", func(s *scenario) { s.fault("cut-peers", 45, 999, 1); s.answer(1, 72, 4) }},
+	{"fresh_answers", "0.1 s after the next", func(s *scenario) { s.fault("pause", 50, 51.1, 1); s.answer(1, 51.1, 4) }},
 
 	{"five_receipts", "receipts from only", func(s *scenario) {
 		s.edit(history.Saved, 2, func(e *history.Event) { e.Servers = five[:4] })
@@ -577,10 +578,10 @@ func TestValidHistories(t *testing.T) {
 			s.fault("kill", 46, 48, 1)
 			s.exit(1, 55.02)
 		},
-		"an answer that is a little late": func(s *scenario) { s.fault("cut", 45, 55, 1); s.answer(1, 56, 4) },
-		"a fresh answer after a wipe":     func(s *scenario) { s.fault("wipe", 45, 55, 1); s.answer(1, 62, 5) },
-		"a liar's stale answer":           func(s *scenario) { s.fault("equivocate", 45, 999, 1); s.answer(1, 85, 2) },
-		"a retired server's answer":       func(s *scenario) { s.replace(1, 5); s.answer(1, 85, 4) },
+		"asked just before the next round": func(s *scenario) { s.fault("cut", 45, 55, 1); s.answer(1, 50.9, 4) },
+		"a fresh answer after a wipe":      func(s *scenario) { s.fault("wipe", 45, 55, 1); s.answer(1, 62, 6) },
+		"a liar's stale answer":            func(s *scenario) { s.fault("equivocate", 45, 999, 1); s.answer(1, 85, 2) },
+		"a retired server's answer":        func(s *scenario) { s.replace(1, 5); s.answer(1, 85, 4) },
 		"an outage just after a round ends the run": func(s *scenario) {
 			s.unfinishedPost()
 			s.edit(history.Saved, lastRound+1, func(e *history.Event) { e.T, e.Round = 85, lastRound })

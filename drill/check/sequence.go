@@ -125,27 +125,16 @@ func (c *checker) catchesUp() {
 	}
 }
 
-// maxStaleness is how long, in seconds, a running server may go on calling a round the newest after
-// the next is out. It covers what "Answering" in docs/protocol.md allows: old reports, a log that is
-// a few blocks behind, and an archive that is five seconds behind that.
-const maxStaleness = 20
-
-// freshAnswers: a server catches up before it says which round is the newest. Once it has started
-// again, it knows every round that was out before. Liars and retired servers promise nothing.
+// freshAnswers: no server calls a round the newest if a reader had the next before the question was asked.
+// One clock times both. Liars and retired servers promise nothing.
 func (c *checker) freshAnswers() {
-	hostile, restarts := c.ofKind(workload.Hostile...), c.ofKind(restarting...)
+	hostile := c.ofKind(workload.Hostile...)
 	for _, m := range c.measurements {
 		a := m.Answer
 		if a == nil || slices.Contains(hostile.Faulty(a.Asked-clockSlack, m.T), a.Server) || m.T >= c.replaced(a.Server) {
 			continue
 		}
-		mustKnow := a.Asked - maxStaleness
-		for _, f := range restarts.Faults {
-			if f.Server == a.Server && f.To <= a.Asked {
-				mustKnow = max(mustKnow, f.To-clockSlack)
-			}
-		}
-		if next, seen := c.Round(a.Round + 1); seen && next.T < mustKnow {
+		if next, seen := c.Round(a.Round + 1); seen && next.T < a.Asked {
 			c.fail("server %d called round %d the newest, %.1f s after the next was out", a.Server, a.Round, a.Asked-next.T)
 		}
 	}

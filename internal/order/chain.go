@@ -13,6 +13,8 @@ import (
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 // recentBlocks are kept in memory, for the engine's gossip to send to peers that are a little
@@ -37,6 +39,8 @@ type chain struct {
 	state      sm.State // belongs to the writer
 
 	endorsements keptEndorsements // any goroutine may change them
+
+	advanced wait.Signal // is broadcast at each new head
 
 	mu     sync.Mutex
 	latest head
@@ -247,6 +251,7 @@ func (c *chain) advance(d *decidedBlock, next sm.State) {
 func (c *chain) setHead(commit *types.Commit) {
 	c.latest = head{loaded: c.latest.loaded, height: commit.Height, commit: commit, time: c.state.LastBlockTime,
 		appliedAt: time.Now()}
+	c.advanced.Broadcast()
 }
 
 func (c *chain) takeSnapshot(commit *types.Commit) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
@@ -82,4 +83,95 @@ func TestAReportFromBeforeAPauseIsNotFresh(t *testing.T) {
 		}
 		return replies.Load() >= 2
 	})
+}
+
+// confirmerOf returns a running Confirmer for a server whose log is current.
+func (c *cluster) confirmerOf(server int) *Confirmer {
+	c.await("the log to be current", func() bool { return c.node(server).Status().Current })
+	confirmer := NewConfirmer(c.node(server).Log)
+	var wg sync.WaitGroup
+	wg.Go(func() { confirmer.Run(c.t.Context()) })
+	c.t.Cleanup(wg.Wait)
+	return confirmer
+}
+
+// confirms reports whether a question is confirmed within that time.
+func (c *Confirmer) confirms(within time.Duration) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), within)
+	defer cancel()
+	return c.Confirm(ctx) == nil
+}
+
+// Server 7 gets no blocks, but keeps getting reports. Some of its peers give old ones.
+func TestAConfirmationNeedsTheHeightsOfFourPeersThatTakePart(t *testing.T) {
+	slowtest.Mark(t)
+	c := newCluster(t, 0)
+	var forge atomic.Pointer[func(peer int, r *report)]
+	c.configs[6].Lied = func(int) {}
+	c.configs[6].Request = func(ctx context.Context, peer int, raw []byte) ([]byte, error) {
+		change := forge.Load()
+		if change == nil {
+			return c.request(ctx, 7, peer, raw)
+		} else if must.Get(parseRequest(raw)).kind != reportRequest {
+			return nil, errNotStored
+		}
+		r := must.Get(parseReport(must.Get(c.node(peer).HandleRequest(7, raw))))
+		(*change)(peer, &r)
+		return r.bytes(), nil
+	}
+	c.start(all...)
+	confirmer := c.confirmerOf(7)
+	c.cut[6].Store(true)
+	old := c.node(7).chain.head().commit
+	forge.Store(new(func(_ int, r *report) { r.commit = old }))
+	c.commit(1, 2, 3, 4, 5, 6)
+	c.commit(1, 2, 3, 4, 5, 6)
+	// A height with no proof leaves the log current, so only the confirmation can notice it.
+	ahead := c.node(1).chain.head().commit.Clone()
+	ahead.Height += 1000
+	for name, test := range map[string]struct {
+		change func(int, *report)
+		want   bool
+	}{
+		"two claim a false tip": {func(peer int, r *report) {
+			if r.commit = old; peer <= 2 {
+				r.commit = ahead
+			}
+		}, true},
+		"three are ahead": {func(peer int, r *report) {
+			if r.commit = old; peer <= 3 {
+				r.commit = ahead
+			}
+		}, false},
+		"three are starting": {func(peer int, r *report) { r.commit, r.voting = old, peer > 3 }, false},
+	} {
+		forge.Store(new(func(_ int, r *report) { r.commit = old }))
+		if !confirmer.confirms(testTimeout) {
+			t.Fatal("six reports do not confirm it")
+		}
+		forge.Store(&test.change)
+		if confirmer.confirms(map[bool]time.Duration{true: testTimeout, false: time.Second}[test.want]) != test.want {
+			t.Errorf("%s: confirmed is %v", name, !test.want)
+		}
+	}
+}
+
+// Server 7 is cut off, and asked before it can have noticed.
+func TestAConfirmedLogHasEveryEarlierBlock(t *testing.T) {
+	slowtest.Mark(t)
+	c := startedCluster(t, all...)
+	confirmer := c.confirmerOf(7)
+	for range 3 {
+		c.cut[6].Store(true)
+		c.commit(1, 2, 3, 4, 5)
+		statement := c.newStatement("!", 0)
+		c.node(1).Submit(statement)
+		for _, s := range all[:5] {
+			c.await("five to apply it", func() bool { return c.node(s).app.has(statement) })
+		}
+		c.cut[6].Store(false)
+		if !confirmer.confirms(testTimeout) || !c.node(7).app.has(statement) {
+			t.Fatalf("it is at height %d, and the log at %d", c.node(7).Status().Height, c.node(1).Status().Height)
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -42,6 +43,7 @@ func (p *privatePort) serve(ctx context.Context, l net.Listener) {
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
 		sendJSON(w, p.status.current())
 	})
+	mux.HandleFunc("GET /status/confirmed", p.sendConfirmedStatus)
 	mux.HandleFunc("POST /motion", p.handleMotion)
 	web.Serve(ctx, l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if p.rebound(r) {
@@ -59,6 +61,21 @@ func (p *privatePort) rebound(r *http.Request) bool {
 	name := (&url.URL{Host: r.Host}).Hostname()
 	chosen, _, _ := net.SplitHostPort(p.address)
 	return local.AddrPort().Addr().IsLoopback() && net.ParseIP(name) == nil && name != "localhost" && name != chosen
+}
+
+// confirmTimeout is how long an operator's command waits for the peers' reports.
+const confirmTimeout = 5 * time.Second
+
+// sendConfirmedStatus sends a status whose ledger is as new as the request.
+func (p *privatePort) sendConfirmedStatus(w http.ResponseWriter, req *http.Request) {
+	ctx, cancel := context.WithTimeout(req.Context(), confirmTimeout)
+	defer cancel()
+	if p.log.Confirm(ctx) != nil {
+		http.Error(w, "this server cannot vote while too few others confirm that it is up to date: "+
+			"see `lanternwall status`, and vote again", http.StatusConflict)
+		return
+	}
+	sendJSON(w, p.status.current())
 }
 
 // sendJSON sends a whole value, or an error.

@@ -19,7 +19,7 @@ import (
 )
 
 // publishingTime is how long the archive may lack a round that others may have published, before
-// the server stops saying which round is the newest. Every round is in that state for a moment.
+// the server calls itself unconfirmed. Every round is in that state for a moment.
 const publishingTime = 5 * time.Second
 
 // A stateChecker works out whether the server is healthy, and whether it is up to date.
@@ -72,8 +72,35 @@ func (c *stateChecker) awaitsRound() bool {
 	return !archiveBehind && c.log.Status().Current
 }
 
-// upToDate reports whether the server may say that something does not exist, or is the newest.
-// See "Answering" in docs/protocol.md.
+var errUnconfirmed = errors.New("this server cannot show that it is up to date")
+
+// confirm returns nil once the archive and the ledger have every round that was out when it was called. Only then
+// may the server say that something does not exist, or is the newest. See "Answering" in docs/protocol.md.
+func (c *stateChecker) confirm(ctx context.Context) error {
+	if !c.upToDate() {
+		return errUnconfirmed // so that the reader can turn to another server at once
+	}
+	if err := c.log.Confirm(ctx); err != nil {
+		return err
+	}
+	var final uint64
+	var lastOfEra bool
+	c.replica.View(func(l *ledger.Ledger) {
+		succession, carried := l.Succession()
+		final = l.NumFinal()
+		lastOfEra = carried && final >= succession.First
+	})
+	switch {
+	case lastOfEra:
+		return errUnconfirmed // this log cannot show what the next era has published
+	case final == 0:
+		return nil
+	}
+	return c.archive.Wait(ctx, final-1)
+}
+
+// upToDate reports whether the server lacked nothing a moment ago. A pause can make that out of date
+// unnoticed, so it serves only to tell of the server's health, and to refuse early.
 func (c *stateChecker) upToDate() bool {
 	complete := c.complete.Load()
 	return complete != nil && time.Since(*complete) < publishingTime && c.log.Status().Current

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,14 +38,14 @@ type Mirror struct {
 
 	saved *federation.Federation // as last written by copyRounds, which alone uses this
 
-	mu       sync.Mutex
-	complete time.Time // when the servers last said that there is no later round
+	questions *wait.Poll[bool] // whether the mirror has every round
 }
 
 const (
-	askInterval   = 10 * time.Second // between two questions to the servers, whether there is a later round
-	retryInterval = 2 * time.Second  // after any other answer
-	answerLife    = 3 * askInterval  // how long the mirror relies on their answer
+	retryInterval = 2 * time.Second
+	// The sources are asked so often at most, however many readers there are.
+	asksPerSecond, askBurst = 5, 5
+	askTimeout              = 4 * time.Second
 )
 
 // Open opens the copy in dir, or starts one.
@@ -74,7 +73,8 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 		return nil, fmt.Errorf("%w; check the federation file, or choose an empty folder", err)
 	}
 	m := &Mirror{archive: a, federationPath: file,
-		withholdPath: filepath.Join(homedir.HomeOf(dir), withhold.File), unlock: unlock}
+		withholdPath: filepath.Join(homedir.HomeOf(dir), withhold.File), unlock: unlock,
+		questions: wait.NewPoll[bool](asksPerSecond, askBurst)}
 	m.withheld, err = withhold.Apply(a, m.withholdPath)
 	if err == nil && (loadErr != nil || saved.Era() < known.Federation().Era()) {
 		err = durable.WriteFile(file, known.Federation().Marshal()) // `withhold` needs it while the mirror is stopped
@@ -100,7 +100,7 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 	}
 	connlimit.LimitUnsent(listener)
 	site := m.Site
-	site = m.withFreshness(site)
+	site.Confirm = m.confirm
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		web.Serve(running, listener, web.Handler(reader.Federation, m.archive, site))
@@ -109,7 +109,7 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 	group.Go(func() error { connlimit.TuneGC(running, 100); return nil })
 	group.Go(func() error { return m.copyRounds(running, reader, log) })
 	group.Go(func() error { m.reportProgress(running, reader, log); return nil })
-	group.Go(func() error { m.watchForLaterRounds(running, reader); return nil })
+	group.Go(func() error { m.answerQuestions(running, reader); return nil })
 	group.Go(func() error { withhold.Watch(running, m.archive, m.withholdPath, m.withheld, log); return nil })
 	group.Go(func() error { withhold.FetchMissing(running, m.archive, reader.Round); return nil })
 	if err := group.Wait(); ctx.Err() == nil {
@@ -144,7 +144,6 @@ func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, lo
 		case err != nil:
 			wait.Sleep(ctx, retryInterval)
 		case have > latest.Number:
-			m.askForRound(ctx, reader, have)
 			if !m.awaitTexts(ctx, log) {
 				return
 			}
@@ -174,55 +173,30 @@ func (m *Mirror) awaitTexts(ctx context.Context, log *slog.Logger) bool {
 	}
 }
 
-// watchForLaterRounds keeps asking the servers for the next round. Their silence does not show that there is none.
-// A source that has not answered by the time of the next question counts as down.
-func (m *Mirror) watchForLaterRounds(ctx context.Context, reader *bulletin.Reader) {
-	for pause := retryInterval; wait.Sleep(ctx, pause); {
+// answerQuestions asks the sources for what readers wait to know, until ctx ends: whether there is a round
+// that the mirror lacks. If there is one, the mirror copies it before it asks again.
+func (m *Mirror) answerQuestions(ctx context.Context, reader *bulletin.Reader) {
+	m.questions.Run(ctx, func(ctx context.Context) (complete bool, err error) {
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
 		next := m.archive.NextRound()
-		err := m.askForRound(ctx, reader, next)
-		switch pause = retryInterval; {
-		case errors.Is(err, bulletin.ErrNotPublished):
-			pause = max(pause, askInterval-m.age())
-		case err == nil:
-			m.archive.Wait(ctx, next) // which fails only when ctx ends
-			if m.upToDate() {         // or it would fetch every round twice while it catches up
-				pause = 0
-			}
+		published, err := reader.Published(ctx, next)
+		if published {
+			err = m.archive.Wait(ctx, next)
+		}
+		return !published, err
+	})
+}
+
+// confirm is [web.Options.Confirm]. A source that denies a round has asked its own sources after
+// that question came. So mirrors cannot vouch for each other: each chain of denials ends at a server.
+func (m *Mirror) confirm(ctx context.Context) error {
+	for {
+		if complete, err := m.questions.Ask(ctx); complete || err != nil {
+			return err
 		}
 	}
 }
-
-// askForRound asks for the first round that the mirror lacks. If there is none, it notes when that was
-// so. Another mirror's word is only as fresh as its own source's, or two could vouch for each other for good.
-func (m *Mirror) askForRound(ctx context.Context, reader *bulletin.Reader, next uint64) error {
-	asked := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, askInterval)
-	defer cancel()
-	_, err := reader.Round(ctx, next)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if absent, ok := errors.AsType[*bulletin.NotPublishedError](err); ok && since(asked.Add(-absent.Age)) < since(m.complete) {
-		m.complete = asked.Add(-absent.Age)
-	}
-	return err
-}
-
-func (m *Mirror) age() time.Duration {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return since(m.complete)
-}
-
-// since goes by whichever clock has counted more. The monotonic clock stops while the machine
-// sleeps, and the date can be set back.
-func since(t time.Time) time.Duration { return max(time.Since(t), time.Since(t.Round(0))) }
-
-func (m *Mirror) withFreshness(site web.Options) web.Options {
-	site.UpToDate, site.Age = m.upToDate, m.age
-	return site
-}
-
-func (m *Mirror) upToDate() bool { return m.age() < answerLife }
 
 // store writes the file of a new era before any of that era's rounds, which could not be
 // read back without the file.

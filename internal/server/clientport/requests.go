@@ -83,7 +83,7 @@ func (h *requestHandler) cancel(ctx context.Context, s *session, m *wire.Cancel)
 
 // sendInvitationStates answers only the newsroom itself: when an invitation was used is not public.
 func (h *requestHandler) sendInvitationStates(ctx context.Context, s *session, m *wire.WantInvitationStates) error {
-	if err := h.replica.Await(ctx, func() bool { return h.log.Status().Current }); err != nil {
+	if err := h.log.Confirm(ctx); err != nil {
 		return err
 	}
 	var reply wire.Message = &wire.Refusal{Reason: wire.NoQuota}
@@ -115,21 +115,22 @@ func (h *requestHandler) awaitOutcome(
 	ctx context.Context, inspect func(*ledger.Ledger) (needed bool, refusal error), enqueue func() bool,
 ) (refusal, err error) {
 	queued := false
-	err = h.replica.Await(ctx, func() bool {
+	settled := func() bool {
 		var needed bool
-		log := h.log.Status() // first, so that the ledger is at least as new as this says
+		caughtUp := h.log.CaughtUp() // first, so that the ledger is at least as new as this says
 		h.replica.View(func(l *ledger.Ledger) { needed, refusal = inspect(l) })
-		if !needed && refusal == nil {
-			return true
-		}
-		if log.CaughtUp && refusal == nil && !queued {
+		if needed && refusal == nil && caughtUp && !queued {
 			queued = enqueue()
 		}
-		if !log.Current {
-			return false // an old ledger may not know the newsroom, or the client
-		}
-		return refusal != nil
-	})
+		return !needed || refusal != nil
+	}
+	if err = h.replica.Await(ctx, settled); err != nil || refusal == nil {
+		return nil, err
+	}
+	// An old ledger may not know the newsroom, or the client.
+	if err = h.log.Confirm(ctx); err == nil {
+		err = h.replica.Await(ctx, settled)
+	}
 	return refusal, err
 }
 

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"context"
+	"sync"
+
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
@@ -13,13 +16,28 @@ type Log struct {
 	fed    *federation.Federation
 	key    *federation.ServerKey
 	submit func(statement []byte)
+
+	confirmer *order.Confirmer
 }
 
 // NewLog returns a Log that signs with key. Statements reach log through submit, which is
 // log.Submit unless a test or a drill has wrapped that method.
 func NewLog(log *order.Log, submit func([]byte), fed *federation.Federation, key *federation.ServerKey) *Log {
-	return &Log{Log: log, fed: fed, key: key, submit: submit}
+	return &Log{Log: log, fed: fed, key: key, submit: submit, confirmer: order.NewConfirmer(log)}
 }
+
+// Run is [order.Log.Run]. It also makes the requests that Confirm waits for.
+func (l *Log) Run(ctx context.Context) error {
+	var confirming sync.WaitGroup
+	defer confirming.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	confirming.Go(func() { l.confirmer.Run(ctx) })
+	return l.Log.Run(ctx)
+}
+
+// Confirm waits until the ledger is known to be as new as the call. See [order.Confirmer.Confirm].
+func (l *Log) Confirm(ctx context.Context) error { return l.confirmer.Confirm(ctx) }
 
 // Submit sends a signed statement to the log, which repeats it until it has been
 // committed or the ledger no longer needs it.

@@ -70,7 +70,7 @@ func (s *site) apiRound(r *http.Request) (reply, error) {
 	n, ok := parseNumber(name)
 	cache := cacheFiveMinutes
 	if name == "latest" {
-		err := s.checkUpToDate()
+		err := s.checkUpToDate(r)
 		if err == nil {
 			n, err = s.latest()
 		}

@@ -179,7 +179,7 @@ func asset(contentType, body string) endpoint {
 
 // before reads where a page of the timeline starts: by default, at the present.
 func (s *site) before(r *http.Request) (uint64, error) {
-	behind := s.checkUpToDate()
+	behind := s.checkUpToDate(r)
 	next, value := s.archive.NextRound(), r.URL.Query().Get("before")
 	if value == "" {
 		return next, behind

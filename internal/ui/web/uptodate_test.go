@@ -1,6 +1,8 @@
 package web
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -11,7 +13,12 @@ import (
 func TestASiteThatIsNotUpToDateCallsNothingNewestOrMissing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, upToDate := newFixture(t), false
-		o := Options{UpToDate: func() bool { return upToDate }}
+		o := Options{Confirm: func(context.Context) error {
+			if !upToDate {
+				return errors.New("cut off")
+			}
+			return nil
+		}}
 		f.handler = WithRemovals(Handler(f.archive.Federation, f.archive, o), o, func() any { return []int{} })
 		f.publish("the first post")
 		f.publish("the second post")
@@ -44,5 +51,40 @@ func TestASiteThatIsNotUpToDateCallsNothingNewestOrMissing(t *testing.T) {
 
 		go func() { time.Sleep(time.Second); f.publish("the third post") }()
 		f.wants("/api/v1/rounds/2?wait=5", "the third post")
+	})
+}
+
+// The archive gets a round only while the request is being confirmed, as after a pause.
+func TestAnAnswerAboutThePresentIsMadeAfterItsConfirmation(t *testing.T) {
+	for path, want := range map[string]string{
+		"/": "the late post", "/?before=9": "the late post", "/search?q=late": "the late post", "/feed.atom": "the late post",
+		"/api/v1/info": `"rounds":2`, "/checkpoint": "\n2\n", "/api/v1/rounds/latest": "the late post",
+		"/api/v1/rounds/1": "the late post", "/round/1": "the late post", "/round/1/post/1": "the late post", "/tile/0/000.p/2": "",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, confirm := newFixture(t), func() {}
+			f.handler = Handler(f.archive.Federation, f.archive, Options{Confirm: func(context.Context) error { confirm(); return nil }})
+			f.publish("the first post")
+			f.get(path) // which the site may keep
+			confirm = func() { f.publish("the late post") }
+			f.wants(path, want)
+		})
+	}
+}
+
+func TestAReaderWhoWaitsForAConfirmationHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, began := newFixture(t), time.Now()
+		f.handler = Handler(f.archive.Federation, f.archive, Options{Confirm: func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }})
+		f.publish("a post")
+		status := make(chan int)
+		go func() { status <- f.get("/checkpoint").Code }()
+		synctest.Wait()
+		if f.wants("/api/v1/rounds/0", "a post"); time.Since(began) > 0 {
+			t.Errorf("a published round took %v", time.Since(began))
+		}
+		if code := <-status; code != http.StatusServiceUnavailable || time.Since(began) != maxConfirmWait {
+			t.Errorf("status %d after %v", code, time.Since(began))
+		}
 	})
 }

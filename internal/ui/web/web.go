@@ -10,9 +10,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"net/http"
-	"strconv"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -40,6 +38,7 @@ const (
 	maxWaiting     = 1500 // long polls, so that they never hold every connection
 	maxWait        = 30 * time.Second
 	maxQueueWait   = 5 * time.Second // in a route group's queue
+	maxConfirmWait = 5 * time.Second // for [Options.Confirm]
 	maxURL         = 2 << 10         // the longest search takes a quarter of this
 )
 
@@ -62,35 +61,39 @@ type Options struct {
 	// (journal/records.md). Turn it on to reach more readers, a gain that was not measured.
 	AllowIndexing bool // search engines may index the site
 
-	// UpToDate, if set, reports whether the archive is known to have every published round. While it
-	// is not, the site calls nothing the newest and no round unpublished, and answers 503 instead.
-	UpToDate func() bool
-	// Age, if set, says how long ago that was last known first-hand. A mirror has it from others.
-	Age func() time.Duration
+	// Confirm, if set, returns nil once the archive is known to have every round that was published before
+	// the call. Without that the site calls nothing the newest and no round unpublished, and answers 503 instead.
+	Confirm func(context.Context) error
 }
 
-// ageHeader tells "not published yet" from any other 404, and has [Options.Age] in seconds.
+// ageHeader tells "not published yet" from any other 404. It has the age of that knowledge in seconds, always 0.
 const ageHeader = "Lanternwall-Age"
 
-func (o Options) age() time.Duration {
-	if o.Age == nil {
-		return 0
-	}
-	return o.Age()
-}
+// confirmedKey marks the context of a request for which [Options.Confirm] has succeeded.
+type confirmedKey struct{}
 
-// checkUpToDate must be called before the archive is read, since the archive may catch up in between.
-func (o Options) checkUpToDate() error {
-	if o.UpToDate != nil && !o.UpToDate() {
+// checkUpToDate returns errBehind until the request is confirmed. The route group then confirms it, and tries again.
+func (o Options) checkUpToDate(r *http.Request) error {
+	if o.Confirm != nil && r.Context().Value(confirmedKey{}) == nil {
 		return errBehind
 	}
 	return nil
 }
 
+// confirmed returns the request, marked as confirmed if it could be.
+func (o Options) confirmed(r *http.Request) *http.Request {
+	ctx, cancel := context.WithTimeout(r.Context(), maxConfirmWait)
+	defer cancel()
+	if o.Confirm(ctx) != nil {
+		return r
+	}
+	return r.WithContext(context.WithValue(r.Context(), confirmedKey{}, true))
+}
+
 // newest guards an endpoint whose answer is true only of the present.
 func (o Options) newest(e endpoint) endpoint {
 	return func(r *http.Request) (reply, error) {
-		if err := o.checkUpToDate(); err != nil {
+		if err := o.checkUpToDate(r); err != nil {
 			return reply{}, err
 		}
 		return e(r)
@@ -184,8 +187,8 @@ func (s *site) routeGroup(
 ) func(pattern string, e endpoint) {
 	var turns queue
 	var pool bodyPool
-	work := func(header http.Header, r *http.Request, e endpoint) (response, error) {
-		err := s.longPoll(r)
+	// A first try fails with errBehind if the request must be confirmed, since no turn may wait for that.
+	work := func(header http.Header, r *http.Request, e endpoint, firstTry bool) (response, error) {
 		waiting, cancel := context.WithTimeout(r.Context(), maxQueueWait)
 		defer cancel()
 		leave, ok := turns.enter(waiting, r)
@@ -193,14 +196,15 @@ func (s *site) routeGroup(
 			return response{}, errBusy
 		}
 		defer leave()
-		var rep reply
-		behind, age := s.checkUpToDate(), s.age()
-		if err == nil {
-			rep, err = e(r)
-		}
+		rep, err := e(r)
 		if errors.Is(err, archive.ErrNotFound) {
-			err = cmp.Or(behind, err)
-			header.Set(ageHeader, strconv.Itoa(int(math.Ceil(age.Seconds()))))
+			err = cmp.Or(s.checkUpToDate(r), err)
+			if !firstTry || err != errBehind {
+				header.Set(ageHeader, "0")
+			}
+		}
+		if firstTry && err == errBehind {
+			return response{}, err
 		}
 		status := http.StatusOK
 		if err != nil {
@@ -214,7 +218,16 @@ func (s *site) routeGroup(
 		return response{status, rep.contentType, rep.cache, heldContent(held)}, held.dropped.Err()
 	}
 	return func(pattern string, e endpoint) {
-		s.route(mux, pattern, func(header http.Header, r *http.Request) (response, error) { return work(header, r, e) })
+		s.route(mux, pattern, func(header http.Header, r *http.Request) (response, error) {
+			if err := s.longPoll(r); err != nil {
+				return work(header, r, func(*http.Request) (reply, error) { return reply{}, err }, false)
+			}
+			res, err := work(header, r, e, true)
+			if err == errBehind {
+				return work(header, s.confirmed(r), e, false)
+			}
+			return res, err
+		})
 	}
 }
 
@@ -247,6 +260,9 @@ func (s *site) cached(e endpoint, choose func(*http.Request) *locale) endpoint {
 		wanted := choose(r)
 		if query := r.URL.RawQuery; query != "" && query != "lang="+wanted.Code {
 			return e(r)
+		}
+		if err := s.checkUpToDate(r); err != nil {
+			return reply{}, err
 		}
 		if now := s.archive.NextRound(); now != next || time.Since(cachedAt) > time.Second {
 			clear(cache)
