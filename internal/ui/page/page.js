@@ -5,7 +5,7 @@
 const $ = (selector, within = document) => within.querySelector(selector);
 const maxBytes = 160, levels = [100, 1000, 10000, 0], postsAtOnce = 100, keptPosts = 25000;
 
-let state = null, cutOff = 0, stopped = false, sending = false, error = "";
+let state = null, stopped = false, sending = false, error = "";
 let rounds = [], nextRound = 0, postsShown = postsAtOnce;
 
 // In a browser's client, the worker answers. Otherwise the request goes to the program, over loopback.
@@ -186,9 +186,10 @@ async function fetchRounds() {
 
 // How the client is doing. Nothing here ever says that its owner is safe.
 
+// It has no timer of its own, so that a post's news is drawn only in a frame that is drawn anyway.
 function showCountdown() {
-  const seconds = Math.max(Math.ceil((cutOff - performance.now()) / 1000), 0);
-  setText($("#countdown"), cutOff ? number(seconds, { style: "unit", unit: "second" }) : "–");
+  const seconds = Math.max(Math.floor(state.cutOffIn / 1000), 0);
+  setText($("#countdown"), state.cutOffIn && !stopped ? number(seconds, { style: "unit", unit: "second" }) : "–");
 }
 
 function show() {
@@ -226,7 +227,6 @@ async function pollState() {
   for (let fetched = -1, filled = 0; ;) {
     state = await callAPI(`state?since=${stopped ? 0 : state?.version ?? 0}`);
     stopped = false;
-    cutOff = state.cutOffIn && performance.now() + state.cutOffIn;
     show();
     if (state.filled !== filled) [filled, fetched, nextRound, rounds.length] = [state.filled, -1, 0, 0];
     if (state.reads && state.next !== fetched) {
@@ -242,7 +242,6 @@ async function keepInTouch() {
   for (;;) {
     await pollState().catch(() => {});
     stopped = true;
-    cutOff = 0;
     show();
     if (globalThis.lanternwall) return;
     do await new Promise((done) => setTimeout(done, 2000));
@@ -271,5 +270,4 @@ $("#no").addEventListener("click", goBack);
 $("#search").addEventListener("input", () => { postsShown = postsAtOnce; showRounds(); });
 $("#more").addEventListener("click", () => { postsShown += postsAtOnce; showRounds(); });
 translate();
-setInterval(showCountdown, 250);
 keepInTouch();

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	maxPollWait = 20 * time.Second
+	// tick is how often the page is sent the state. Its countdown is drawn as often, in the same frame.
+	tick = time.Second
 	// postsPerReply is about how many posts one reply has. In a browser, making a reply holds up
 	// the client.
 	postsPerReply = 500
@@ -33,7 +34,7 @@ type Reply struct {
 
 // Answer serves one request, with a status as in HTTP and a reply in JSON.
 //
-//	GET  state?since=VERSION       the [State], once its version differs, or after a while
+//	GET  state?since=VERSION       the [State], at the next tick, or once its version differs
 //	GET  rounds?from=N             the next few kept rounds; none when there are no more
 //	POST posts?crowd=N&wait=false  posts the body; both guards are optional
 //	POST cancel                    cancels the post whose ID is the body, or all if that is empty
@@ -70,16 +71,17 @@ func (v *View) Answer(ctx context.Context, method, target string, body []byte) (
 }
 
 func (v *View) poll(ctx context.Context, since uint64) State {
-	s, changed := v.state()
-	if s.Version == since {
+	v.mu.Lock()
+	upToDate, acted := v.version == since, v.acted.Next()
+	v.mu.Unlock()
+	if upToDate {
 		select {
-		case <-changed:
+		case <-acted:
 		case <-ctx.Done():
-		case <-time.After(maxPollWait):
+		case <-time.After(tick - time.Since(v.began)%tick):
 		}
-		s, _ = v.state()
 	}
-	return s
+	return v.state()
 }
 
 // CheckText also refuses a text of only spaces. The protocol allows such a text, but from a person
@@ -114,6 +116,7 @@ func (v *View) post(text string, query url.Values) (Reply, error) {
 	if err != nil {
 		return Reply{}, err
 	}
+	v.answerOwner()
 	p := v.track(id)
 	p.reportsRounds = query.Has("tell")
 	kept := slices.ContainsFunc(v.client.Waiting(), func(w client.Waiting) bool { return w.Kept != 0 })
@@ -140,18 +143,20 @@ func (v *View) sendAgain(id string) (Reply, error) {
 			secret = p.secret
 		}
 	}
+	v.answerOwner()
 	return Reply{IDs: []string{id}}, v.client.SendAgain(secret)
 }
 
 func (v *View) cancel(id string) (r Reply, err error) {
-	v.update(func() {
-		for _, w := range v.client.Waiting() {
-			if p := v.track(w.ID); id == "" || id == p.ID {
-				v.client.Cancel(w.ID) // the state says whether it was in time
-				r.IDs = append(r.IDs, p.ID)
-			}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.answerOwner()
+	for _, w := range v.client.Waiting() {
+		if p := v.track(w.ID); id == "" || id == p.ID {
+			v.client.Cancel(w.ID) // the state says whether it was in time
+			r.IDs = append(r.IDs, p.ID)
 		}
-	})
+	}
 	if r.IDs == nil {
 		return r, errors.New("no post is waiting, so there is nothing to cancel")
 	}

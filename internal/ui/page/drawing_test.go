@@ -1,0 +1,98 @@
+package page
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
+	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
+	"github.com/lanternwall/lanternwall/internal/ui/page/view"
+)
+
+var drawingTrials = flag.Int("drawing", 0, "time the page's drawing after so many `receipts`")
+
+// TestTimingTheDrawing is a measurement, whose results are in docs/threat-model.md. Run it on one core.
+// It plays an entry that can make the client answer at will, over a line without noise. The entry
+// gives a receipt, adds up how late the answers come, and guesses whether the round has a post.
+func TestTimingTheDrawing(t *testing.T) {
+	slowtest.Mark(t)
+	if *drawingTrials == 0 {
+		t.Skip("give -drawing 120 to run this")
+	}
+	fed, v := federationtest.New(federationtest.Options{}), view.New(view.Options{})
+	cfg := client.Config{Folder: new(client.Memory), Guards: client.Unguarded}
+	check(t, client.Create(cfg, fed.Federation, fed.Invite(1)))
+	opened := must.Get(client.Open(cfg))
+	id := must.Get(opened.Post("The inspection report was ready in March."))
+	v.Attach(opened)
+
+	server, cutOff := httptest.NewUnstartedServer(nil), time.Now().Add(time.Hour)
+	page := handler(v, server.Listener.Addr().String(), "secret")
+	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { // with a countdown, as in a round
+		reply := httptest.NewRecorder()
+		page.ServeHTTP(reply, r)
+		maps.Copy(w.Header(), reply.Header())
+		left := fmt.Appendf(nil, `"cutOffIn":%d`, time.Until(cutOff).Milliseconds())
+		w.Write(bytes.Replace(reply.Body.Bytes(), []byte(`"cutOffIn":0`), left, 1))
+	})
+	server.Start()
+	defer server.Config.Close()
+	tab := browsertest.Open(t)
+	browsertest.Do(t, tab, chromedp.EmulateViewport(360, 740), chromedp.Navigate(server.URL+"/secret/"))
+	time.Sleep(10 * time.Second) // for the browser to finish starting
+
+	echo := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer echo.Close()
+	entry, line := must.Get(net.Dial("tcp", echo.Addr().String())), must.Get(echo.Accept())
+	defer entry.Close()
+	go io.Copy(line, line)
+
+	windows := []time.Duration{10 * time.Millisecond, 50 * time.Millisecond, 1100 * time.Millisecond}
+	var late [3][2][]time.Duration // by window, without a post and with one
+	for i := range *drawingTrials {
+		time.Sleep(200*time.Millisecond + rand.N(300*time.Millisecond))
+		began, sum := time.Now(), time.Duration(0)
+		if i%2 == 1 { // the client passes on no receipt for a round without a post
+			v.Apply(client.Event{Kind: []client.Kind{client.Sent, client.Saved}[i/2%2], Post: id})
+		}
+		for w, window := range windows {
+			for b := []byte{0}; time.Since(began) < window; {
+				asked := time.Now()
+				entry.Write(b)
+				entry.Read(b)
+				sum += max(time.Since(asked)-100*time.Microsecond, 0)
+			}
+			late[w][i%2] = append(late[w][i%2], sum)
+		}
+	}
+	for w, window := range windows {
+		without, with := slices.Sorted(slices.Values(late[w][0])), slices.Sorted(slices.Values(late[w][1]))
+		right := 0.0
+		for _, a := range without {
+			for _, b := range with {
+				if b > a {
+					right++
+				} else if b == a {
+					right += 0.5
+				}
+			}
+		}
+		t.Logf("in %v after a receipt, answers are late by a median of %v without a post and %v with one; of two rounds, the entry picks the one with the post %.0f%% of the time",
+			window, without[len(without)/2], with[len(with)/2], 100*right/float64(len(with)*len(without)))
+	}
+}
