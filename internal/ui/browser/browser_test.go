@@ -36,6 +36,7 @@ func TestInBrowsers(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *testFederation){
 		"from the link to the bulletin": fromLinkToBulletin,
 		"a newsroom's page has guards":  guards,
+		"closing too soon":              closingTooSoon,
 		"a damaged queue":               damagedQueue,
 		"two tabs":                      twoTabs,
 		"a passphrase":                  passphrase,
@@ -159,6 +160,51 @@ func guards(t *testing.T, r *testFederation) {
 	p.await(`document.querySelector("#mine [data-step=cancelled]") !== null`)
 	if !eval[bool](p, `document.querySelector("#bulletin").hidden`) {
 		t.Error("a light link made a client that reads")
+	}
+}
+
+// The tab is closed in the same instant as each button is pressed, and again once the page has moved on.
+func closingTooSoon(t *testing.T, r *testFederation) {
+	window := newPhone(t)
+	p, closeTab := window.newTab()
+	defer closeTab()
+	p.prompts.stay.Store(true)
+	p.open(r.link())
+	p.await(chromium.Connected)
+	asks := func(after string) bool {
+		return eval[bool](p, after+`; !dispatchEvent(new Event("beforeunload", { cancelable: true }))`)
+	}
+	p.write("#text", "second thoughts")
+	p.press("#send")
+	p.await(`!$("#ask").hidden`)
+	if asks("") {
+		t.Error("it asks with nothing to save")
+	}
+	// Each of the page's states is tried as it is drawn.
+	eval[bool](p, `globalThis.unasked = new Set(), !new MutationObserver(() => {
+		if (dispatchEvent(new Event("beforeunload", { cancelable: true }))) unasked.add($("#mine .step")?.textContent);
+	}).observe($("#mine"), { subtree: true, childList: true })`)
+	for _, c := range []struct{ press, meanwhile, then string }{
+		{`$("#least").value = 100; $("#yes").click()`, "Saving", "Waiting"},
+		{`$("#mine .cancel").click()`, "Cancelling", "Cancelled"},
+	} {
+		if !asks(c.press) {
+			t.Errorf("it does not ask just after %s", c.press)
+		}
+		p.await(`$("#mine .step").textContent.startsWith("` + c.then + `")`)
+		if unasked := eval[string](p, "[...unasked].join()"); strings.Contains(unasked, c.meanwhile) || asks("") {
+			t.Errorf("it must ask at %s and not at %s, and did not ask at: %s", c.meanwhile, c.then, unasked)
+		}
+	}
+
+	// The browser really asks, and a post whose owner stays is not lost.
+	p.write("#text", "worth the wait")
+	p.press("#send")
+	p.await(`!$("#ask").hidden`)
+	p.leave(`$("#yes").click(); location.href = "about:blank"`)
+	p.reads("worth the wait")
+	if asked := p.prompts.count.Load(); asked != 1 {
+		t.Errorf("the browser asked %d times", asked)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"github.com/lanternwall/lanternwall/bulletin"
@@ -166,6 +167,28 @@ type phone struct {
 	t   *testing.T
 	tab context.Context
 	*network
+	prompts *prompts
+}
+
+// prompts are a tab's questions before it leaves a page. The answer is to leave, unless stay is set.
+type prompts struct {
+	stay  atomic.Bool
+	count atomic.Int32
+}
+
+func answerPrompts(tab context.Context) *prompts {
+	p, dialogs := new(prompts), chromedp.Events(tab, page.JavascriptDialogOpening)
+	go func() {
+		for _, err := range dialogs {
+			if err != nil {
+				return
+			}
+			answer := page.HandleJavaScriptDialogParams{Accept: !p.stay.Load()}
+			p.count.Add(1)
+			chromedp.Call(tab, page.HandleJavaScriptDialog, answer)
+		}
+	}()
+	return p
 }
 
 func newPhone(t *testing.T, more ...chromedp.ExecAllocatorOption) phone {
@@ -181,7 +204,7 @@ func newPhone(t *testing.T, more ...chromedp.ExecAllocatorOption) phone {
 		t.Fatal(err)
 	}
 	t.Cleanup(stop)
-	return phone{t, tab, n}
+	return phone{t, tab, n, answerPrompts(tab)}
 }
 
 // newTab opens another tab, in front.
@@ -189,6 +212,7 @@ func (p phone) newTab() (other phone, closeTab func()) {
 	other = p
 	other.tab, closeTab = chromedp.NewContext(p.tab, chromedp.WithNewWindow(false))
 	other.do(chromedp.EmulateViewport(360, 740))
+	other.prompts = answerPrompts(other.tab)
 	return other, closeTab
 }
 

@@ -91,9 +91,9 @@ func proof(secret, host, challenge string) string {
 }
 
 func serveAPI(v *view.View, w http.ResponseWriter, r *http.Request) {
-	body, err := io.ReadAll(io.LimitReader(r.Body, 4<<10))
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, 4<<10))
 	if err != nil {
-		http.Error(w, "the request was cut short: send it again", http.StatusBadRequest)
+		http.Error(w, "the request was cut short, or is too long: send it again", http.StatusBadRequest)
 		return
 	}
 	status, reply := v.Answer(r.Context(), r.Method, strings.TrimPrefix(r.URL.RequestURI(), "/"), body)

@@ -6,15 +6,34 @@ const $ = (selector, within = document) => within.querySelector(selector);
 const maxBytes = 160, levels = [100, 1000, 10000, 0], postsAtOnce = 100, keptPosts = 25000;
 
 let state = null, stopped = false, sending = false, error = "";
-let rounds = [], nextRound = 0, postsShown = postsAtOnce;
+let draft = null; // what the client last made of the typed text
+let rounds = [], nextRound = 0, postsShown = postsAtOnce, searchWords = [];
+let ordersOut = 0, orderedAt = 0; // how many orders await their replies, and the version of the first state to show the last
 
 // In a browser's client, the worker answers. Otherwise the request goes to the program, over loopback.
 async function callAPI(target, body) {
+  if (stopped && body !== undefined) throw new Error("stopped"); // see keepInTouch
   const options = body === undefined ? { method: "GET" } : { method: "POST", body };
   const reply = await (globalThis.lanternwall?.fetch ?? fetch)(target, options);
   const answer = await reply.json();
   if (!reply.ok) throw answer;
   return answer;
+}
+
+// order posts or cancels.
+async function order(target, body) {
+  ordersOut++;
+  try {
+    orderedAt = (await callAPI(target, body)).version;
+  } finally {
+    ordersOut--;
+  }
+}
+
+// In a browser the client ends with its tab, and what it has not saved is lost. The program runs on.
+function leavingLoses() {
+  if (!state || stopped) return false;
+  return ordersOut > 0 || state.browser && (state.version < orderedAt || state.posts.some((post) => post.unsaved));
 }
 
 // Words.
@@ -51,27 +70,54 @@ function chooseLanguage() {
   translate();
 }
 
+function showNotices(box, sentences) {
+  if (box.textContent !== sentences.join("")) box.replaceChildren(...sentences.map((text) => element("p", "", text)));
+  box.hidden = sentences.length === 0;
+}
+
 // Writing, and asking before a post goes.
 
+const size = (text) => new TextEncoder().encode(text).length;
+
+async function fetchDraft() {
+  const typed = $("#text").value, reply = await callAPI("draft", typed);
+  if (typed === $("#text").value) draft = reply;
+}
+
+// A text that seems too long may fit without its hidden marks. Other typing does not wake the client.
+function noteTyping() {
+  draft = null;
+  showDraft();
+  if (size($("#text").value) > maxBytes) fetchDraft().then(showDraft, () => {});
+}
+
 function showDraft() {
-  const text = $("#text").value, bytes = new TextEncoder().encode(text).length;
+  const text = draft?.text ?? $("#text").value, bytes = size(text);
   setText($("#count"), say(bytes > maxBytes ? "write.long" : "write.room", number(bytes), number(maxBytes)));
   $("#count").className = bytes > maxBytes ? "bad small" : "muted small";
   $("#send").disabled = $("#yes").disabled = !state || stopped || sending || !text.trim() || bytes > maxBytes;
   setText($("#error"), error && say(error));
   $("#error").hidden = !error;
+  const marks = [];
+  if (draft?.removed) marks.push(say("ask.removed", number(draft.removed)));
+  if (draft?.plain) marks.push(say("ask.plain"));
+  if (draft?.kept) marks.push(say("ask.kept", number(draft.kept)));
+  showNotices($("#marks"), marks.length > 0 ? [...marks, say("ask.marked")] : []);
 }
 
 function showQuestion(asking) {
   $("#compose").hidden = asking;
   $("#ask").hidden = !asking;
-  setText($("#draft"), asking ? $("#text").value : "");
+  setText($("#draft"), asking ? draft.text : "");
 }
 
-function askToConfirm(event) {
+async function askToConfirm(event) {
   event.preventDefault();
   $("#least").value = state.least;
   $("#wait").checked = state.wait;
+  error = await fetchDraft().then(() => draft?.text === "" ? "write.blank" : "", () => "write.failed");
+  showDraft();
+  if (!draft || error || $("#send").disabled) return;
   showQuestion(true);
   $("#question").focus();
 }
@@ -85,8 +131,9 @@ async function publish() {
   sending = true;
   showDraft();
   try {
-    await callAPI(`posts?crowd=${$("#least").value}&wait=${$("#wait").checked}`, $("#text").value);
+    await order(`posts?crowd=${$("#least").value}&wait=${$("#wait").checked}`, draft.text);
     $("#text").value = error = "";
+    draft = null;
     showQuestion(false);
     $("#mine").hidden = false;
     $("#mine h2").focus();
@@ -105,6 +152,16 @@ function sendAgain(item) {
   if (confirm(say("mine.sure"))) callAPI("again", item.dataset.id).catch(() => {});
 }
 
+// A post's text goes once it has ended, so its entry needs a name. A number or a time would say more than these random letters.
+const nameOf = (post) => post.id.replace(/[\dAEIOU]/g, "").slice(0, 3);
+
+// stepName names the sentence for a post's last step.
+function stepName(post, step) {
+  if (step === "cancelled" && post.copied) return "step.cancelledhere";
+  const earlier = step === "cancelled" || step === "published" ? post.earlier : post.sentEarlier;
+  return earlier ? `step.${step}earlier` : `step.${step}`;
+}
+
 function showPosts() {
   const list = $("#mine ul");
   for (const item of [...list.children]) {
@@ -115,22 +172,21 @@ function showPosts() {
     if (!item) {
       list.prepend(item = $("#post").content.firstElementChild.cloneNode(true));
       item.dataset.id = post.id;
-      $(".cancel", item).addEventListener("click", () => callAPI("cancel", post.id).catch(() => {}));
+      $(".cancel", item).addEventListener("click", () => order("cancel", post.id).catch(() => {}));
       $(".again", item).addEventListener("click", () => sendAgain(item));
     }
     const step = post.steps.at(-1) ?? "accepted", ended = step === "published" || step === "cancelled";
     const figure = post.hold === "crowd" ? post.least : Math.ceil(state.newcomer / 60000);
     item.dataset.step = post.hold || step;
+    setText($(".name", item), say(post.earlier ? "mine.earlier" : "mine.name", nameOf(post)));
     setText($(".post", item), post.text);
     $(".post", item).hidden = !post.text;
     // A post leaves the queue, or is no longer kept, a moment before its step is known.
     if (post.late && !["accepted", "sent", "saved"].includes(step) && ["", "crowd", "newcomer", "offline"].includes(post.hold)) {
       setText($(".step", item), say("step.leaving"));
     } else if (post.hold || post.text && step !== "kept" || ended) {
-      const cancelled = post.copied ? "step.cancelledhere" : post.earlier ? "step.cancelledearlier" : "step.cancelled";
-      const name = step === "cancelled" ? cancelled : `step.${step}`;
       const hold = post.hold === "erasing" && post.earlier ? "hold.erasingearlier" : `hold.${post.hold}`;
-      setText($(".step", item), post.hold ? say(hold, number(figure)) : say(name));
+      setText($(".step", item), post.hold ? say(hold, number(figure)) : say(stepName(post, step)));
     }
     setText($(".cancel", item), say(post.late ? "mine.once" : "mine.cancel"));
     $(".cancel", item).hidden = stopped || !post.text || ["cancelling", "erasing", "late"].includes(post.hold);
@@ -141,15 +197,20 @@ function showPosts() {
   $("#mine").hidden = state.posts.length === 0;
 }
 
-// The bulletin. It is searched here, so the client never learns the search terms.
+// The bulletin. It is searched here, so no server learns the search terms.
 
-const foldCase = (text) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase().toUpperCase(); // Σ and I each have two small forms
+async function search() {
+  const typed = $("#search").value, folded = await callAPI("fold", typed);
+  if (typed !== $("#search").value) return;
+  [searchWords, postsShown] = [folded.split(/\s+/).filter(Boolean), postsAtOnce];
+  showRounds();
+}
 
 function showRounds() {
-  const words = foldCase($("#search").value).split(/\s+/).filter(Boolean), sections = [];
+  const sections = [];
   let found = 0;
   for (const round of rounds.toReversed()) {
-    const posts = round.posts.filter((_, i) => words.every((word) => round.searchable[i].includes(word)));
+    const posts = round.posts.filter((_, i) => searchWords.every((word) => round.folded[i].includes(word)));
     if (posts.length > 0 && found < postsShown) sections.push(showRound(round, posts.slice(0, postsShown - found)));
     if (round.missed && found < postsShown) {
       sections.push(element("p", "card notice", say("read.gap", round.number - round.missed + 1, round.number)));
@@ -158,7 +219,7 @@ function showRounds() {
   }
   $("#rounds").replaceChildren(...sections);
   $("#more").hidden = found <= postsShown;
-  setText($("#found"), words.length > 0 ? say("read.found", number(found)) : found === 0 ? say("read.none") : "");
+  setText($("#found"), searchWords.length > 0 ? say("read.found", number(found)) : found === 0 ? say("read.none") : "");
 }
 
 function showRound(round, posts) {
@@ -176,7 +237,8 @@ function showRound(round, posts) {
 async function fetchRounds() {
   const before = nextRound;
   for (let more; (more = await callAPI(`rounds?from=${nextRound}`)).length > 0; nextRound = more.at(-1).number + 1) {
-    rounds.push(...more.map((round) => ({ ...round, searchable: round.posts.map(foldCase) })));
+    if (more[0].oldest) rounds = [];
+    rounds.push(...more);
   }
   for (let all = rounds.reduce((sum, round) => sum + round.posts.length, 0); all > keptPosts && rounds.length > 1;) {
     all -= rounds.shift().posts.length;
@@ -210,14 +272,14 @@ function show() {
   if (state.crowd !== null && state.crowd < levels[0]) warnings.push(say("warn.crowd", number(state.crowd)));
   if (state.copied) warnings.push(say("warn.copied"));
   if (state.newcomer && state.wait) warnings.push(say("warn.new"));
-  $("#warnings").replaceChildren(...warnings.map((text) => element("p", "", text)));
-  $("#warnings").hidden = warnings.length === 0;
+  showNotices($("#warnings"), warnings);
   $("#waiting").hidden = !state.newcomer;
   setText($("#name"), state.name);
   setText($("#crowd"), state.crowd === null ? "–" : number(state.crowd));
   setText($("#data"), state.perDay ? number(Math.ceil(state.perDay / 1e6), { style: "unit", unit: "megabyte" }) : "–");
   $("#browser").hidden = $("#host").hidden = !state.browser;
   $("#bulletin").hidden = !state.reads;
+  $("#search").disabled = stopped;
   $("#unread").hidden = state.reads;
   showCountdown();
   showPosts();
@@ -263,11 +325,12 @@ $("#language").append(...languages.map((l) =>
   Object.assign(new Option(l.name, l.code, false, l === language), { lang: l.code })));
 $("#least").append(...levels.map((n) => new Option("", n)));
 $("#language").addEventListener("change", chooseLanguage);
-$("#text").addEventListener("input", showDraft);
+$("#text").addEventListener("input", noteTyping);
 $("#compose").addEventListener("submit", askToConfirm);
 $("#yes").addEventListener("click", publish);
 $("#no").addEventListener("click", goBack);
-$("#search").addEventListener("input", () => { postsShown = postsAtOnce; showRounds(); });
+$("#search").addEventListener("input", () => search().catch(() => {}));
 $("#more").addEventListener("click", () => { postsShown += postsAtOnce; showRounds(); });
+addEventListener("beforeunload", (event) => leavingLoses() && event.preventDefault());
 translate();
 keepInTouch();

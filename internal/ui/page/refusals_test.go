@@ -16,9 +16,10 @@ import (
 // Any user of the machine can be at either end of a connection on loopback.
 func TestBodiesAreNotReadWithoutEnd(t *testing.T) {
 	body := strings.NewReader(strings.Repeat("a", 1<<20))
-	serveAPI(nil, httptest.NewRecorder(), httptest.NewRequest("POST", "/posts", body))
-	if body.Len() == 0 {
-		t.Error("a request was read to its end")
+	w := httptest.NewRecorder()
+	serveAPI(nil, w, httptest.NewRequest("POST", "/posts", body))
+	if body.Len() == 0 || w.Code != http.StatusBadRequest { // its start alone might make a post
+		t.Error("a request was read to its end, or its start was taken for all of it")
 	}
 	body.Seek(0, io.SeekStart)
 	readLimited(io.NopCloser(body))

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,18 +26,30 @@ const (
 
 // A Reply answers a request to post, to send again or to cancel.
 type Reply struct {
-	IDs   []string `json:"ids,omitempty"` // of the posts concerned
-	Round uint64   `json:"round,omitempty"`
-	Error string   `json:"error,omitempty"`
-	Full  bool     `json:"full,omitempty"` // the error is that the queue is full
-	Kept  bool     `json:"kept,omitempty"` // an earlier post waits for its owner's word
+	IDs     []string `json:"ids,omitempty"`     // of the posts concerned
+	Version uint64   `json:"version,omitempty"` // of the first state that shows the post or the cancellation
+	Round   uint64   `json:"round,omitempty"`
+	Error   string   `json:"error,omitempty"`
+	Full    bool     `json:"full,omitempty"` // the error is that the queue is full
+	Kept    bool     `json:"kept,omitempty"` // an earlier post waits for its owner's word
+}
+
+// A draft is a text as it would be posted, with its [sanitize.Changes].
+type draft struct {
+	Text    string `json:"text"`
+	Removed int    `json:"removed"`
+	Kept    int    `json:"kept"`
+	Plain   bool   `json:"plain"` // its spacing, or the codes of its letters, were made plain
 }
 
 // Answer serves one request, with a status as in HTTP and a reply in JSON.
 //
 //	GET  state?since=VERSION       the [State], at the next tick, or once its version differs
 //	GET  rounds?from=N             the next few kept rounds; none when there are no more
-//	POST posts?crowd=N&wait=false  posts the body; both guards are optional
+//	POST fold                      the body as the kept posts are folded, for a search
+//	POST draft                     the body as it would be posted, and what was changed in it
+//	POST posts?crowd=N&wait=false  posts the body, as its draft; both guards are optional
+//	POST posts?tell                posts the body exactly, for a program that has shown its user the text
 //	POST cancel                    cancels the post whose ID is the body, or all if that is empty
 //	POST again                     lets the kept post whose ID is the body go again
 //	POST round                     returns and forgets the round of that post's next step, if it was made with ?tell
@@ -51,6 +64,11 @@ func (v *View) Answer(ctx context.Context, method, target string, body []byte) (
 		result = v.poll(ctx, number("since"))
 	case "GET rounds":
 		result = v.rounds(number("from"))
+	case "POST fold":
+		result = sanitize.Fold(string(body))
+	case "POST draft":
+		text, changes := sanitize.Prepare(string(body))
+		result = draft{text, changes.Removed, changes.Kept, changes.Spacing || changes.Respelled}
 	case "POST posts":
 		result, err = v.post(string(body), query)
 	case "POST cancel":
@@ -84,16 +102,20 @@ func (v *View) poll(ctx context.Context, since uint64) State {
 	return v.state()
 }
 
-// CheckText also refuses a text of only spaces. The protocol allows such a text, but from a person
+// CheckText also refuses a text in which nothing can be seen. The protocol allows such a text, but from a person
 // it is a mistake.
 func CheckText(text string) error {
-	if text != "" && strings.TrimSpace(text) == "" {
-		return errors.New("the post has only spaces: write something first")
+	if shown, _ := sanitize.Prepare(text); text != "" && shown == "" {
+		return errors.New("the post has only spaces or invisible characters: write something first")
 	}
 	return record.CheckText(text)
 }
 
 func (v *View) post(text string, query url.Values) (Reply, error) {
+	if !query.Has("tell") {
+		prepared, _ := sanitize.Prepare(text)
+		text = cmp.Or(prepared, text) // a blank text is refused for what it is
+	}
 	if err := CheckText(text); err != nil {
 		return Reply{}, err
 	}
@@ -120,7 +142,7 @@ func (v *View) post(text string, query url.Values) (Reply, error) {
 	p := v.track(id)
 	p.reportsRounds = query.Has("tell")
 	kept := slices.ContainsFunc(v.client.Waiting(), func(w client.Waiting) bool { return w.Kept != 0 })
-	return Reply{IDs: []string{p.ID}, Kept: kept}, nil
+	return Reply{IDs: []string{p.ID}, Version: v.version, Kept: kept}, nil
 }
 
 func (v *View) popRound(id string) (r Reply) {
@@ -151,6 +173,7 @@ func (v *View) cancel(id string) (r Reply, err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.answerOwner()
+	r.Version = v.version
 	for _, w := range v.client.Waiting() {
 		if p := v.track(w.ID); id == "" || id == p.ID {
 			v.client.Cancel(w.ID) // the state says whether it was in time
@@ -167,7 +190,11 @@ type round struct {
 	Number uint64   `json:"number"`
 	Closed int64    `json:"closed"` // Unix milliseconds
 	Posts  []string `json:"posts"`
+	Folded []string `json:"folded"`           // the posts, for a search
 	Missed uint64   `json:"missed,omitempty"` // as in [client.KeptRound]
+	// Oldest says that the client keeps no earlier round. A page that has some must drop them, since
+	// rounds in between may have been overwritten while it was frozen.
+	Oldest bool `json:"oldest,omitempty"`
 }
 
 func (v *View) rounds(from uint64) []round {
@@ -175,11 +202,15 @@ func (v *View) rounds(from uint64) []round {
 	if v.recent == nil {
 		return rounds
 	}
-	for _, r := range v.recent.Since(from) {
-		for i, text := range r.Texts {
-			r.Texts[i] = sanitize.Text(text)
+	for place, r := range v.recent.Since(0) {
+		if r.Number < from {
+			continue
 		}
-		rounds = append(rounds, round{r.Number, r.Closed.UnixMilli(), r.Texts, r.Missed})
+		folded := make([]string, len(r.Texts))
+		for i, text := range r.Texts {
+			r.Texts[i], folded[i] = sanitize.Text(text), sanitize.Fold(text)
+		}
+		rounds = append(rounds, round{r.Number, r.Closed.UnixMilli(), r.Texts, folded, r.Missed, place == 0})
 		posts += len(r.Texts)
 		if posts >= postsPerReply {
 			break

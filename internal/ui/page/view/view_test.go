@@ -36,6 +36,8 @@ func TestRefusals(t *testing.T) {
 	for _, c := range []struct{ request, body, want string }{
 		{"POST posts", "", "is empty"},
 		{"POST posts", " \u3000", "only spaces"},
+		{"POST posts", "\u200b\u2060", "invisible"},
+		{"POST posts?tell", "\u200b\u2060", "invisible"},
 		{"POST posts?crowd=137", "x", "must be 0, 100"},
 		{"POST posts?crowd=many", "x", "must be 0, 100"},
 		{"POST cancel", "", "nothing to cancel"},
@@ -54,6 +56,29 @@ func TestRefusals(t *testing.T) {
 	}
 	if CheckText(strings.Repeat("x", 161)) == nil {
 		t.Error("a long text passes")
+	}
+}
+
+func TestAPostLosesItsHiddenMarksEvenUnchecked(t *testing.T) {
+	const marked = "\ufeffClo\u200bse  it\r\n"
+	for target, want := range map[string]string{"posts": "Close it", "posts?tell": marked} {
+		v := idle(false)
+		if ask[Reply](t, v, "POST "+target, marked); v.client.Waiting()[0].Text != want {
+			t.Errorf("%s queues %q", target, v.client.Waiting()[0].Text)
+		}
+	}
+}
+
+func TestAPostAndItsCancellationAreUnsavedUntilTheFolderHasThem(t *testing.T) {
+	v := idle(false)
+	ask[Reply](t, v, "POST posts", "x")
+	for _, saved := range []client.Kind{client.Queued, client.Withdrawn} {
+		_, before := ask[State](t, v, "GET state", "")
+		v.Apply(client.Event{Kind: saved, Post: v.client.Waiting()[0].ID})
+		if _, after := ask[State](t, v, "GET state", ""); !before.Posts[0].Unsaved || after.Posts[0].Unsaved {
+			t.Errorf("before %s the page has %+v, and then %+v", saved, before.Posts, after.Posts)
+		}
+		ask[Reply](t, v, "POST cancel", "")
 	}
 }
 
@@ -181,7 +206,8 @@ func TestRoundsComeAFewAtATime(t *testing.T) {
 
 // The script puts these names together, so no search of it would find them.
 func TestEveryStateHasItsSentence(t *testing.T) {
-	names := strings.Fields("is.disk is.stalled is.connecting is.connected is.proxied is.trouble is.stopped is.closed step.cancelledhere")
+	names := strings.Fields("is.disk is.stalled is.connecting is.connected is.proxied is.trouble is.stopped is.closed step.cancelledhere " +
+		"step.cancelledearlier step.publishedearlier step.sentearlier mine.name mine.earlier write.blank")
 	for _, name := range conditionNames {
 		names = append(names, "is."+name)
 	}
