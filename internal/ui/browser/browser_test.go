@@ -36,6 +36,7 @@ func TestInBrowsers(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *testFederation){
 		"from the link to the bulletin": fromLinkToBulletin,
 		"a newsroom's page has guards":  guards,
+		"cancelling and closing":        cancellingAndClosing,
 		"closing too soon":              closingTooSoon,
 		"a damaged queue":               damagedQueue,
 		"two tabs":                      twoTabs,
@@ -206,6 +207,30 @@ func closingTooSoon(t *testing.T, r *testFederation) {
 	if asked := p.prompts.count.Load(); asked != 1 {
 		t.Errorf("the browser asked %d times", asked)
 	}
+}
+
+// The owner cancels, and closes the tab at once, whatever it asks. The period is 3 s, so the time to cancel is 6 s.
+func cancellingAndClosing(t *testing.T, r *testFederation) {
+	window := newPhone(t)
+	p, closeTab := window.newTab()
+	defer closeTab()
+	p.open(r.link())
+	p.await(chromium.Connected)
+	p.postFor("never mind", "100")
+	p.sees("Waiting for a crowd")
+	// This Cancel never reaches the client, as if the tab had gone before the next save.
+	eval[bool](p, `lanternwall.fetch = () => new Promise(() => {}), !$("#mine .cancel").click()`)
+	closeTab()
+
+	p, closeTab = window.newTab()
+	defer closeTab()
+	p.open(r.page)
+	p.await(`$("#mine .step").textContent != ""`)
+	if said := p.posts()["never mind"]; !strings.Contains(said, "You have time to cancel it") || !strings.Contains(said, "press it again") {
+		t.Errorf("the page says %q", said)
+	}
+	p.press("#mine .cancel")
+	p.await(`$("#mine [data-step=cancelled]") !== null`)
 }
 
 func damagedQueue(t *testing.T, r *testFederation) {

@@ -285,3 +285,17 @@ func (p phone) reads(text string) {
 	p.t.Helper()
 	p.await("document.querySelector('#rounds').textContent.includes(`" + text + "`)")
 }
+
+// postFor writes a post that waits for a crowd of some size, and presses the button that publishes it.
+func (p phone) postFor(text, crowd string) {
+	p.write("#text", text)
+	p.press("#send")
+	eval[string](p, `document.querySelector("#least").value = "`+crowd+`"`)
+	p.press("#yes")
+}
+
+// posts returns what the page says of each of its owner's posts, by their texts.
+func (p phone) posts() map[string]string {
+	return eval[map[string]string](p, `Object.fromEntries([...document.querySelectorAll("#mine li")].map(
+		(item) => [item.querySelector(".post").textContent, item.querySelector(".step").textContent]))`)
+}

@@ -84,7 +84,7 @@ func interrupt(t *testing.T, r *testFederation, how string, random *rand.Rand) {
 		p.await(chromium.Connected)
 		now := p.posts()
 		for text := range waiting {
-			if waiting[text] && !strings.HasPrefix(now[text], "Waiting") {
+			if waiting[text] && !strings.HasPrefix(now[text], "Waiting") && !strings.HasPrefix(now[text], "This post was waiting") {
 				t.Fatalf("interruption %d lost %q, which was shown as waiting: the page has %q", n, text, now)
 			}
 			if cancelled[text] && now[text] != "" {
@@ -106,20 +106,6 @@ func interrupt(t *testing.T, r *testFederation, how string, random *rand.Rand) {
 			t.Errorf("%q was published %d times", text, counts[text])
 		}
 	}
-}
-
-// postFor writes a post that waits for a crowd of some size, and presses the button that publishes it.
-func (p phone) postFor(text, crowd string) {
-	p.write("#text", text)
-	p.press("#send")
-	eval[string](p, `document.querySelector("#least").value = "`+crowd+`"`)
-	p.press("#yes")
-}
-
-// posts returns what the page says of each of its owner's posts, by their texts.
-func (p phone) posts() map[string]string {
-	return eval[map[string]string](p, `Object.fromEntries([...document.querySelectorAll("#mine li")].map(
-		(item) => [item.querySelector(".post").textContent, item.querySelector(".step").textContent]))`)
 }
 
 // interruptible returns a browser, and a function that interrupts it and opens the page again.

@@ -25,7 +25,7 @@ func TestThePageSaysWhenItIsTooLateToCancel(t *testing.T) {
 	const once = "Do not try again if this round fails"
 	for _, test := range []struct{ post, want string }{
 		{`steps: ["queued"], late: false`, "Waiting to leave with the next round. Cancel this post"},
-		{`steps: ["queued", "sent"], late: true`, "It has left. Do not send it again. " + once},
+		{`steps: ["queued", "sent"], late: true`, "It is being sent, and may have left. No server has confirmed it yet. Do not send it again. " + once},
 		{`steps: ["queued"], late: true`, "Its round has begun, so it is too late to cancel. It is about to leave. " + once},
 		{`steps: ["accepted"], late: true`, "Saving… Keep this open for a few seconds, or the post will be lost. " + once},
 	} {

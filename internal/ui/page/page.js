@@ -155,11 +155,17 @@ function sendAgain(item) {
 // A post's text goes once it has ended, so its entry needs a name. A number or a time would say more than these random letters.
 const nameOf = (post) => post.id.replace(/[\dAEIOU]/g, "").slice(0, 3);
 
-// stepName names the sentence for a post's last step.
-function stepName(post, step) {
-  if (step === "cancelled" && post.copied) return "step.cancelledhere";
-  const earlier = step === "cancelled" || step === "published" ? post.earlier : post.sentEarlier;
-  return earlier ? `step.${step}earlier` : `step.${step}`;
+function sayStep(post, step, ended) {
+  if (step === "cancelled" && post.copied) return say("step.cancelledhere");
+  return say(ended && post.earlier ? `step.${step}earlier` : `step.${step}`);
+}
+
+function sayHold(post) {
+  if (post.hold === "erasing" && post.earlier) return say("hold.erasingearlier");
+  // The seconds go down in tens, because a screen reader speaks each change.
+  const figures = { crowd: post.least, newcomer: Math.ceil(state.newcomer / 60000), found: Math.ceil(state.grace / 10000) * 10 };
+  const sentence = say(`hold.${post.hold}`, number(figures[post.hold] ?? 0));
+  return post.hold === "found" && post.earlier && state.interrupted ? `${sentence} ${say("hold.interrupted")}` : sentence;
 }
 
 function showPosts() {
@@ -176,7 +182,6 @@ function showPosts() {
       $(".again", item).addEventListener("click", () => sendAgain(item));
     }
     const step = post.steps.at(-1) ?? "accepted", ended = step === "published" || step === "cancelled";
-    const figure = post.hold === "crowd" ? post.least : Math.ceil(state.newcomer / 60000);
     item.dataset.step = post.hold || step;
     setText($(".name", item), say(post.earlier ? "mine.earlier" : "mine.name", nameOf(post)));
     setText($(".post", item), post.text);
@@ -185,14 +190,13 @@ function showPosts() {
     if (post.late && !["accepted", "sent", "saved"].includes(step) && ["", "crowd", "newcomer", "offline"].includes(post.hold)) {
       setText($(".step", item), say("step.leaving"));
     } else if (post.hold || post.text && step !== "kept" || ended) {
-      const hold = post.hold === "erasing" && post.earlier ? "hold.erasingearlier" : `hold.${post.hold}`;
-      setText($(".step", item), post.hold ? say(hold, number(figure)) : say(stepName(post, step)));
+      setText($(".step", item), post.hold ? sayHold(post) : sayStep(post, step, ended));
     }
     setText($(".cancel", item), say(post.late ? "mine.once" : "mine.cancel"));
     $(".cancel", item).hidden = stopped || !post.text || ["cancelling", "erasing", "late"].includes(post.hold);
-    const kept = item.classList.toggle("kept", ["voided", "copied"].includes(post.hold));
+    item.classList.toggle("kept", post.kept);
     setText($(".again", item), say("mine.again"));
-    $(".again", item).hidden = stopped || !kept;
+    $(".again", item).hidden = stopped || !post.kept;
   }
   $("#mine").hidden = state.posts.length === 0;
 }

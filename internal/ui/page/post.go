@@ -183,14 +183,18 @@ var stepTexts = map[client.Kind]string{
 }
 
 var holdTexts = map[view.Hold]string{
-	view.SmallCrowd: "held until the crowd is large enough",
-	view.Newcomer:   "held for a random time, because the client has only just started",
-	view.Offline:    "held for a random number of rounds, which starts only once the client is in one",
-	view.Cancelling: "cancelling: leave the client running until it says cancelled",
-	view.Erasing:    "it will never be published: leave the client running until it has erased the text",
-	view.Voided:     "not published: its round was voided, and servers may have read it. Sending it again could identify you",
-	view.Copied:     "not sent: another copy of this folder may have published it already. Sending it again could identify you",
-	view.TooLate:    "too late to cancel: it will be published unless its round fails",
+	view.Found:       "held for two rounds after a start or a sleep, so that you can cancel it",
+	view.SmallCrowd:  "held until the crowd is large enough",
+	view.Newcomer:    "held for a random time, because the client has only just started",
+	view.Offline:     "held for a random number of rounds, which starts only once the client is in one",
+	view.Cancelling:  "cancelling: leave the client running until it says cancelled",
+	view.Erasing:     "it will never be published: leave the client running until it has erased the text",
+	view.Voided:      "not published: its round was voided, and servers may have read it. Sending it again could identify you",
+	view.Copied:      "not sent: another copy of this folder may have published it already. Sending it again could identify you",
+	view.Missed:      "not sent: " + client.Missed.Why(),
+	view.ChangesLost: "not sent: " + client.ChangesLost.Why(),
+	view.Upgraded:    "not sent: " + client.Upgraded.Why(),
+	view.TooLate:     "too late to cancel: it will be published unless its round fails",
 }
 
 // describe returns a step's text with the step's round, which the client reports only once.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -150,6 +151,8 @@ func TestNothingIsPromisedBeforeItIsInTheFolder(t *testing.T) {
 		{saving, client.Waiting{}, ""},
 		{saving, client.Waiting{Guards: client.Guards{Crowd: client.AnyCrowd}}, ""},
 		{queued, client.Waiting{}, SmallCrowd},
+		{queued, client.Waiting{Found: true}, Found},
+		{queued, client.Waiting{Found: true, Cancelling: true}, Cancelling},
 		{queued, client.Waiting{Cancelling: true}, Cancelling},
 		{queued, client.Waiting{Cancelling: true, Sent: true}, Cancelling},
 		{withdrawn, client.Waiting{Cancelling: true}, Erasing},
@@ -207,11 +210,11 @@ func TestRoundsComeAFewAtATime(t *testing.T) {
 // The script puts these names together, so no search of it would find them.
 func TestEveryStateHasItsSentence(t *testing.T) {
 	names := strings.Fields("is.disk is.stalled is.connecting is.connected is.proxied is.trouble is.stopped is.closed step.cancelledhere " +
-		"step.cancelledearlier step.publishedearlier step.sentearlier mine.name mine.earlier write.blank")
+		"step.cancelledearlier step.publishedearlier hold.interrupted mine.name mine.earlier write.blank")
 	for _, name := range conditionNames {
 		names = append(names, "is."+name)
 	}
-	for _, hold := range []Hold{SmallCrowd, Newcomer, Offline, Cancelling, Erasing, TooLate, Voided, Copied} {
+	for _, hold := range slices.AppendSeq([]Hold{Found, SmallCrowd, Newcomer, Offline, Cancelling, Erasing, TooLate}, maps.Values(keptHolds)) {
 		names = append(names, "hold."+string(hold))
 	}
 	for _, step := range []client.Kind{client.Accepted, client.Queued, client.Sent, client.Saved, client.Retry, client.Released, client.Published, client.Cancelled} {
@@ -235,8 +238,9 @@ func TestEveryClientTellsOfAVoidedRound(t *testing.T) {
 }
 
 func TestEveryReasonToKeepAPostAsksItsOwner(t *testing.T) {
-	for _, why := range []client.Reason{client.Voided, client.Copied} {
-		if hold := holdOf(new(Post), client.Waiting{Kept: why}, client.Status{}); !hold.Kept() {
+	for n := range 256 {
+		why := client.Reason(n)
+		if hold := holdOf(new(Post), client.Waiting{Kept: why}, client.Status{}); hold.Kept() != (why.Why() != "") {
 			t.Errorf("reason %d has the hold %q", why, hold)
 		}
 	}
