@@ -135,7 +135,8 @@ type Client struct {
 	buildRound  uint64       // that round
 	withdrawn   []uint64     // the posts in the queue that have had their Withdrawn event
 	autosaveErr error
-	graceUntil  time.Time // see [Status.GraceUntil]
+	built       [2]builtRound // the last rounds built, by round modulo 2
+	graceUntil  time.Time     // see [Status.GraceUntil]
 }
 
 // Open reads a folder made by [Join] or [Create]. It connects to nothing.
@@ -232,7 +233,7 @@ func (c *Client) runSession(ctx context.Context, resume uint64, newEra bool) uin
 	q.sender.Federation, q.sender.Key = c.id.Federation, c.id.Key
 	defer q.sender.Dealer.Erase()
 	cfg := session.Config{
-		Federation: c.fed, Enrolment: c.id.Enrolment, Key: c.id.Key, Network: n, Queue: q, Filled: q.filled, Woke: q.woke,
+		Federation: c.fed, Enrolment: c.id.Enrolment, Key: c.id.Key, Network: n, Queue: q, Filled: q.filled, Woke: q.woke, Over: q.recall,
 		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: resume, NewEra: newEra, Reads: c.id.Reads,
 		LostOutbox: c.lostOutbox && !newEra, BegunAnew: c.state.BegunAnew && !c.lostOutbox,
 		Lacking: c.lacking(),

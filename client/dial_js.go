@@ -5,9 +5,11 @@ import (
 	"errors"
 	"net"
 	"syscall/js"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/promise"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
@@ -20,7 +22,35 @@ func dialer(base wire.DialFunc, proxyURL string) (wire.DialFunc, error) {
 	if base != nil || proxyURL != "" && proxyURL != noProxy {
 		return nil, errors.New("a browser makes its own connections: set the proxy there")
 	}
-	return func(ctx context.Context, _, url string) (net.Conn, error) { return tunnel.Dial(ctx, url) }, nil
+	return dialTunnel, nil
+}
+
+// dialTunnel opens a connection that ends when the browser goes offline. An idle connection would
+// otherwise look sound until the next upload. Workers get no event for that in some browsers.
+func dialTunnel(ctx context.Context, _, url string) (net.Conn, error) {
+	conn, err := tunnel.Dial(ctx, url)
+	if err != nil || !isOnline() { // a server on this machine needs no network
+		return conn, err
+	}
+	open, end := context.WithCancel(context.Background())
+	go func() {
+		for isOnline() && wait.Sleep(open, time.Second) {
+		}
+		conn.Close()
+	}()
+	return watchedConn{conn, end}, nil
+}
+
+func isOnline() bool { return js.Global().Get("navigator").Get("onLine").Truthy() }
+
+type watchedConn struct {
+	net.Conn
+	endWatch func()
+}
+
+func (c watchedConn) Close() error {
+	c.endWatch()
+	return c.Conn.Close()
 }
 
 // fetch returns the file at url, or nothing.

@@ -16,7 +16,7 @@ type Kind string
 const (
 	Accepted  Kind = "accepted"  // it is in the queue, in memory
 	Queued    Kind = "queued"    // it is in the queue, in the folder
-	Sent      Kind = "sent"      // it is in the table for Round
+	Sent      Kind = "sent"      // it is in the table for Round, which has been handed to a connection and may have left
 	Saved     Kind = "saved"     // Servers, five or more, have signed that it is in Round
 	Published Kind = "published" // it is in the co-signed record of Round
 	Retry     Kind = "retry"     // it is not in that record, for the reason Why, and will go again

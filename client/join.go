@@ -28,10 +28,15 @@ const (
 	redialDelay = time.Second
 	// lastJoinPause comes before the third and last attempt to join.
 	lastJoinPause = 2 * time.Second
+	// stallPatience is how long a joining client waits at a stalled server. A change of era takes less.
+	stallPatience = 15 * time.Second
 )
 
 // ErrProxy is returned by [Join] when not even the proxy can be reached.
 var ErrProxy = errors.New("the proxy cannot be reached, so nothing was sent: start it, or check its address and port (Tor uses 9050, and Tor Browser 9150)")
+
+// ErrStalled is returned by [Join] when the servers answer, but cannot enrol anyone for now.
+var ErrStalled = errors.New("the servers answer, but the bulletin is stalled and can let nobody in for now: try again later; the invitation is not lost")
 
 // Join sets up a new client in cfg.Folder. It fetches the federation that the
 // invitation pins, makes a key, and returns once three servers say that the key
@@ -336,6 +341,13 @@ func (c *Client) enrolAt(ctx context.Context, server int) enrolResult {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	var isStalled, gaveUp atomic.Bool
+	patience := time.AfterFunc(stallPatience, func() {
+		if gaveUp.Store(isStalled.Load()); gaveUp.Load() {
+			conn.Close()
+		}
+	})
+	defer patience.Stop()
 	for asked := false; err == nil; {
 		var m wire.Message
 		m, err = conn.Receive(wire.MaxControlMessage)
@@ -343,6 +355,9 @@ func (c *Client) enrolAt(ctx context.Context, server int) enrolResult {
 		case *wire.Refusal:
 			return enrolResult{err: session.Refusals[m.Reason]}
 		case *wire.Status:
+			if !isStalled.Swap(m.Stalled) && m.Stalled {
+				patience.Reset(stallPatience)
+			}
 			if m.Standing == federation.Enrolled {
 				return enrolResult{number: m.Client}
 			} else if m.Standing == federation.Expired { // an earlier try got through, long ago
@@ -353,6 +368,9 @@ func (c *Client) enrolAt(ctx context.Context, server int) enrolResult {
 				asked, err = true, conn.Send(&wire.Enrol{Enrolment: c.id.Enrolment})
 			}
 		}
+	}
+	if gaveUp.Load() {
+		return enrolResult{err: ErrStalled}
 	}
 	return enrolResult{err: ErrUnreachable}
 }

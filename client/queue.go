@@ -150,7 +150,7 @@ type Waiting struct {
 	ID         PostID
 	Text       string
 	Guards     Guards
-	Sent       bool   // it is in a round that is not settled
+	Sent       bool   // it is in a round that is not settled, and may have left
 	Cancelling bool   // Cancel has been called
 	Kept       Reason // unless this is zero, it waits for SendAgain or Cancel
 	Found      bool   // it was waiting at the last start or wake, and [Status.GraceUntil] is still to come
@@ -204,12 +204,19 @@ func random() uint64 {
 	return binary.BigEndian.Uint64(b[:])
 }
 
+// A builtRound is a round for which the client has made a header.
+type builtRound struct {
+	round    uint64
+	post     PostID // for events only
+	atHome   bool   // the header has reached no connection yet, and the round is not over
+	recalled bool
+}
+
 // A queue is the client's [session.Queue]. Only Run's goroutine uses it.
 type queue struct {
 	*Client
 	sender         submission.Sender
-	firstUnsettled uint64    // the first round that is not settled
-	posts          [2]PostID // for events only: the posts of the last rounds built, by round modulo 2
+	firstUnsettled uint64 // the first round that is not settled
 }
 
 func (q *queue) Unused() uint64 { return q.state.Outbox.Unused() }
@@ -244,21 +251,54 @@ func (q *queue) Build(
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.built[round%2] = builtRound{round: round, post: PostID(post.ID), atHome: true}
 	if err != nil {
 		q.state.Outbox.SatOut(round)
 		return nil, err
 	}
 	q.state.BegunAnew = false
-	q.posts[round%2], q.unsent = PostID(post.ID), round+1
-	q.events.add(Event{Kind: Sent, Post: q.posts[round%2], Round: round})
+	q.unsent = round + 1
 	return body, nil
+}
+
+// leaves is called just before a round's header is written to a connection. From then on a server may have the
+// post: one that has the packets of an earlier round needs only the header. It returns false if the header must not go.
+func (c *Client) leaves(round uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	b := &c.built[round%2]
+	if b.round == round && b.atHome {
+		b.atHome = false
+		c.events.add(Event{Kind: Sent, Post: b.post, Round: round})
+	}
+	return b.round != round || !b.recalled
+}
+
+// recall puts a round's post back in the queue, if nothing has left. A client with no line gets no
+// record, so without this its post would stay in that round, past cancelling.
+func (q *queue) recall(round uint64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if b := &q.built[round%2]; b.round == round && b.atHome {
+		b.atHome, b.recalled = false, true
+		id, kept := q.state.Outbox.Recall(round)
+		q.events.add(notPublished(id, round, kept, "nothing left this machine before the round closed"))
+	}
+}
+
+// notPublished returns the event for a post that is not in its round.
+func notPublished(id, round uint64, kept Reason, why string) Event {
+	if kept != 0 {
+		return Event{Kind: Kept, Post: PostID(id), Round: round, Reason: kept, Why: kept.Why()}
+	}
+	return Event{Kind: Retry, Post: PostID(id), Round: round, Why: why}
 }
 
 func (q *queue) Saved(round uint64, client uint32, servers []int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.state.Number, q.state.Confirmed = client, true
-	q.events.add(Event{Kind: Saved, Post: q.posts[round%2], Round: round, Servers: servers})
+	q.events.add(Event{Kind: Saved, Post: q.built[round%2].post, Round: round, Servers: servers})
 }
 
 // No post is ever sent again before Settle has seen that its round lacks it.
@@ -274,11 +314,12 @@ func (q *queue) Settle(res session.Result) {
 	}
 	evidence := outbox.Evidence{Federation: q.id.Federation, Included: res.Included, Digests: res.Digests}
 	id, published, kept := q.state.Outbox.Settle(r, evidence)
-	e := Event{Kind: Retry, Post: PostID(id), Round: r.Number, Why: res.Why}
+	if b := &q.built[r.Number%2]; b.round == r.Number {
+		b.atHome = false
+	}
+	e := notPublished(id, r.Number, kept, res.Why)
 	if published {
-		e.Kind, e.Why = Published, ""
-	} else if kept != 0 {
-		e.Kind, e.Reason, e.Why = Kept, kept, kept.Why()
+		e = Event{Kind: Published, Post: PostID(id), Round: r.Number}
 	}
 	q.events.add(e)
 	id = q.state.Outbox.SettleCopy(r, evidence, q.nonces())

@@ -143,8 +143,10 @@ func (c *Client) reportChanges(queued [outbox.NewSlots]uint64, withdrawn [outbox
 		c.events.add(c.unsaved[0])
 		c.unsaved = c.unsaved[1:]
 	}
-	for _, id := range withdrawn {
-		if id != 0 && !slices.Contains(c.withdrawn, id) {
+	for i, id := range withdrawn {
+		if slices.ContainsFunc(c.built[:], func(b builtRound) bool { return b.atHome && b.post == PostID(id) }) {
+			withdrawn[i] = 0 // it may yet leave in this round
+		} else if id != 0 && !slices.Contains(c.withdrawn, id) {
 			c.events.add(Event{Kind: Withdrawn, Post: PostID(id)})
 		}
 	}

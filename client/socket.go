@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/client/session"
 	"github.com/lanternwall/lanternwall/internal/client/trace"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -28,6 +29,7 @@ type socket struct {
 	close   context.CancelFunc
 	writers *sync.WaitGroup
 	deliver func(wire.Message, error) (more bool)
+	leaves  func(round uint64) bool // see [Client.leaves]
 
 	mu        sync.Mutex
 	conn      wire.Conn      // nil while dialling
@@ -37,7 +39,7 @@ type socket struct {
 
 func (n *network) Dial(l *session.Link, server int) session.Socket {
 	ctx, cancel := context.WithCancel(n.ctx)
-	k := &socket{close: cancel, writers: &n.goroutines}
+	k := &socket{close: cancel, writers: &n.goroutines, leaves: n.leaves}
 	k.deliver = func(m wire.Message, err error) (more bool) {
 		select {
 		case n.incoming <- session.Event{Link: l, Message: m, Err: err}:
@@ -101,7 +103,7 @@ func (k *socket) write() {
 	for len(k.queue) > 0 {
 		m := k.queue[0]
 		k.mu.Unlock()
-		err := k.conn.Send(m)
+		err := k.send(m)
 		k.mu.Lock()
 		k.queue = k.queue[1:]
 		if err != nil {
@@ -110,6 +112,15 @@ func (k *socket) write() {
 		}
 	}
 	k.queue = nil
+}
+
+func (k *socket) send(m wire.Message) error {
+	if offer, ok := m.(*wire.Offer); ok {
+		if header, err := submission.ParseHeader(offer.Header); err != nil || !k.leaves(header.Round) {
+			return net.ErrClosed
+		}
+	}
+	return k.conn.Send(m)
 }
 
 func (k *socket) Progress() (moved time.Time, writing bool) {

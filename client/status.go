@@ -26,7 +26,7 @@ var (
 type Status struct {
 	Enrolled bool
 	Number   uint32 // the client's number in the ledger, if Enrolled; it changes after a long absence
-	Entry    int    // the server it is connected to, from 1 to 7, or 0
+	Entry    int    // the server it is connected to, from 1 to 7; 0 if none, or if that one is late with a reply
 	Proxied  bool
 	Reads    bool // it is sent every round's posts
 

@@ -110,7 +110,7 @@ func (o *Outbox) held(p *Post, round uint64) int {
 // Errors of [Outbox.Cancel].
 var (
 	ErrNoSuchPost = errors.New("that post is no longer waiting")
-	ErrTooLate    = errors.New("too late: the post has left, and will be published unless its round fails; it will not be sent again")
+	ErrTooLate    = errors.New("too late: the post's round has begun, and it will be published unless that round fails; it will not be sent again")
 )
 
 // Cancel keeps a post out of every round whose cut-off is after now. A round

@@ -1,6 +1,6 @@
 // Package outbox is a client's queue of posts, and the rules for when each may
 // be sent (docs/protocol.md, "The outbox"). It has no clock, so no timeout can
-// make it send a post twice: only a round's record moves a post on.
+// make it send a post twice: only a round's record moves on a post that may have left.
 //
 // What the client does every round (Take, Sweep, Snapshot, Count and Settle) or every few
 // seconds (Withdraw and Changes) has no branch or address that depends on the queue.
@@ -216,6 +216,20 @@ func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool
 	}
 	o.remove(gone)
 	return sent.ID, listed == 1, sent.kept.gravest()
+}
+
+// Recall takes back the post of a round whose header has reached no connection, and never will. It returns that
+// post's ID, or zero, and why the post is kept, if it is. The post waits for the round after next, as after Settle.
+func (o *Outbox) Recall(round uint64) (id uint64, kept Reason) {
+	for i := range o.slots {
+		p := &o.slots[i]
+		selected := int(p.sent) & equal(p.round, round)
+		id, kept = id|p.ID&-uint64(selected), kept|p.kept&Reason(-selected)
+		recalled := *p
+		recalled.sent, recalled.round, recalled.Nonce = 0, round+2, 0
+		p.setIf(selected, &recalled)
+	}
+	return id, kept.gravest()
 }
 
 // remove overwrites the first post for which selected has 1, if any, and closes the gap. It returns that post's ID.

@@ -65,6 +65,8 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		box.Sweep()
 		box.Settle(&record.Record{Number: 6, Verdict: r.Verdict}, Evidence{Included: true})
 		box.Take(anyRound(7, 9))
+		recalled := box
+		recalled.Recall(7)
 		box.Count(7, true, time.Minute, later)
 		box.MarkFound()
 		box.KeepAll(Copied)

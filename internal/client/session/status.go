@@ -51,7 +51,7 @@ func (r *reporter) status() Status {
 		Enrolled: r.enrolled, Number: r.membership.number, Crowd: r.follower.crowd(), ClockError: r.clock.offset,
 	}
 	s.Stalled, s.Problem = r.diagnose()
-	if entry := r.servers.entry; entry != nil {
+	if entry := r.servers.entry; entry != nil && !entry.replyIsLate(r.clock) {
 		s.Entry = entry.peer.server
 	}
 	// If both rounds are still open, the earlier one is shown.
@@ -86,7 +86,7 @@ func (r *reporter) diagnose() (stalled bool, problem error) {
 	}
 	hasEntry := r.servers.entry != nil
 	_, needsOthers := r.copies.awaited()
-	if (!hasEntry || needsOthers) && count[ErrUnreachable] >= federation.Quorum {
+	if (!hasEntry || needsOthers || r.servers.entry.replyIsLate(r.clock)) && count[ErrUnreachable] >= federation.Quorum {
 		return false, ErrUnreachable
 	}
 	problem = r.uploader.buildErr
