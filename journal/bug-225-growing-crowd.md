@@ -1,6 +1,6 @@
 # A crowd that grows slowly points to the sender of an old post
 
-This is the known issue `growing-crowd`. It is **not mended**, and no fix was built.
+This was the known issue `growing-crowd`. It has since been [bounded](bug-338-missed-rounds.md), and the rest is a limit. This file is from before that.
 
 ## How it showed
 

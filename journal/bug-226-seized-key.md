@@ -1,6 +1,6 @@
 # A seized key can prove who sent a voided post again
 
-This is the known issue `seized-key`. It is **not mended**, and no fix was built.
+This was the known issue `seized-key`. [A salt](bug-337-salt.md) has since mended it. This file is from before that.
 
 ## How it showed
 
