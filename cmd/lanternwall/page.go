@@ -37,6 +37,11 @@ See docs/browser.md.`,
 		if err != nil {
 			return err
 		}
+		if warning, err := browser.CheckServers(fed); err != nil {
+			return err
+		} else if warning != "" {
+			fmt.Fprintln(cmd.ErrOrStderr(), "warning:", warning)
+		}
 		program, err := browser.Build(cmd.Context())
 		if err != nil {
 			return err

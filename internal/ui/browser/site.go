@@ -97,6 +97,26 @@ func (s *Site) wasmHeaders() map[string]string {
 	return headers
 }
 
+// CheckServers refuses a federation that a browser cannot use, and warns of one that it can use only in part.
+// A content security policy has no way to name an IPv6 address, so the page cannot reach a server at one.
+func CheckServers(fed *federation.Federation) (warning string, err error) {
+	var blocked []string
+	for i, server := range fed.Servers {
+		if strings.Contains(server.URL, "://[") {
+			blocked = append(blocked, fmt.Sprintf("server %d (%s)", i+1, server.URL))
+		}
+	}
+	if blocked == nil {
+		return "", nil
+	}
+	warning = "the page cannot reach " + strings.Join(blocked, ", ") +
+		", because a browser's policy cannot name an IPv6 address: ask each operator to move to a host name, and write the page again"
+	if len(blocked) > federation.Faulty {
+		return "", errors.New(warning)
+	}
+	return warning, nil
+}
+
 // policy lets the page load only its own files, and reach only two paths of the federation's servers.
 func policy(fed *federation.Federation) string {
 	sources := "'self'"

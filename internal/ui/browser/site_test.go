@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -29,6 +30,17 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ui/browser"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 )
+
+func TestServersThatNoPolicyCanNameAreReported(t *testing.T) {
+	fed := federationtest.New(federationtest.Options{}).Federation
+	for blocked := range len(fed.Servers) {
+		warning, err := browser.CheckServers(fed)
+		if (err != nil) != (blocked > 2) || strings.Count(fmt.Sprint(warning, err), "(https://[2001:db8::1]") != blocked {
+			t.Errorf("with %d at an IPv6 address: %q, %v", blocked, warning, err)
+		}
+		fed.Servers[blocked].URL = fmt.Sprint("https://[2001:db8::1]:", 7000+blocked)
+	}
+}
 
 func TestTheProgramIsTheSameFromAnotherFolder(t *testing.T) {
 	slowtest.Mark(t)
