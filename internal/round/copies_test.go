@@ -2,8 +2,12 @@ package round_test
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round/roundtest"
@@ -86,4 +90,59 @@ func TestAShutdownDoesNotAuditARoundWithACopy(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The ledger has dropped the round before, so only the file can show what was admitted to it.
+func TestNoAuditedWithoutReadableAdmissions(t *testing.T) {
+	admission := func(name string) []byte { return append([]byte{0, 0, 0, 1}, name...) }
+	versioned := func(header string, admissions []byte) []byte {
+		b := append([]byte(header), admissions...)
+		return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+	}
+	own, copied := versioned("LWBF\x01", admission("mine")), versioned("LWBF\x01", admission("copy"))
+	type test struct {
+		file             []byte
+		err              error
+		audited, damaged bool
+	}
+	tests := map[string]test{
+		"no file":               {nil, nil, true, false},
+		"its own":               {own, nil, true, false},
+		"its own, unversioned":  {admission("mine"), nil, true, false},
+		"a copy's":              {copied, nil, false, false},
+		"a copy's, unversioned": {admission("copy"), nil, false, false},
+		"unreadable":            {nil, syscall.EIO, false, true},
+		"zeros":                 {make([]byte, len(copied)), nil, false, true},
+		"a later version":       {versioned("LWBF\x02", admission("mine")), nil, false, true},
+	}
+	for i := range copied {
+		flipped := slices.Clone(copied)
+		flipped[i] ^= 1
+		tests["a flipped bit "+string(rune('a'+i))] = test{flipped, nil, false, true}
+		tests["cut short "+string(rune('a'+i))] = test{copied[:i], nil, false, true}
+	}
+	for name, test := range tests {
+		withServer(t, name, func(s *testServer) {
+			p := newSubmission(1, 'a')
+			copy(p.Header.Salt[:], "mine")
+			p.Redraw()
+			p.Header.Sign(roundtest.ClientKey(1))
+			s.HandleForward(2, s.forward(p))
+			s.admit(p)
+			s.close()
+			s.Do(func() { s.Files["before"], s.ReadErr = test.file, test.err })
+			go s.round.Locked(func() { s.round.SubmitAudit(nil) })
+			audited := func() bool {
+				time.Sleep(fed.Period / 2)
+				s.quiesce()
+				return s.hasSubmitted(ledger.Audited{Round: number, Hash: sha256.Sum256(nil)})
+			}
+			if audited() != test.audited || s.SawCorruption != test.damaged {
+				s.T.Fatalf("audited: %v, and damage reported: %v", audited(), s.SawCorruption)
+			}
+			if s.Do(func() { s.Files["before"], s.ReadErr = own, nil }); test.damaged && !audited() {
+				s.T.Error("it does not read the file again")
+			}
+		})
+	}
 }

@@ -64,9 +64,7 @@ const auditFile = "audit"
 // restart. So the result is empty if they can work it out again from the seeds.
 func (r *Round) SubmitAudit(result []byte) (err error) {
 	held, _ := r.Lookup(slices.Concat(r.Buckets...))
-	// The round could repeat a post, so it is left to be given up, unless five others audit it.
-	for copied := r.includesCopy(held); copied && r.Sleep(r.Unaudited, r.Federation.Period); {
-	}
+	r.awaitNoCopy(held)
 	if err = r.Alive.Err(); err != nil { // a shutdown ends that wait too
 		return err
 	}

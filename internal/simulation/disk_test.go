@@ -98,8 +98,8 @@ func (f fakeDisk) Write(ctx context.Context, round uint64, file string, data []b
 	return f.sync(ctx, 1, func(int) { f.put(fileName{round, file}, [][]byte{slices.Clone(data)}) })
 }
 
-func (f fakeDisk) Read(round uint64, file string) []byte {
-	return slices.Concat(f.disk.files[fileName{round, file}]...)
+func (f fakeDisk) Read(round uint64, file string) ([]byte, error) {
+	return slices.Concat(f.disk.files[fileName{round, file}]...), nil
 }
 
 func (f fakeDisk) Erase(ctx context.Context, floor, next uint64) error {

@@ -50,6 +50,7 @@ type Host struct {
 	Mu      sync.Mutex // guards the fields below
 	Ledger  *ledger.Ledger
 	Files   map[string][]byte   // what Read returns; Write changes nothing
+	ReadErr error               // and its error
 	Records map[string][][]byte // what Load returns, and Append adds to
 
 	// What the server has done.
@@ -220,11 +221,11 @@ func (h *Host) Append(ctx context.Context, n uint64, file string, records ...[]b
 	return nil
 }
 
-func (h *Host) Read(n uint64, file string) (data []byte) {
+func (h *Host) Read(n uint64, file string) (data []byte, err error) {
 	if n == Round {
-		h.Do(func() { data = h.Files[file] })
+		h.Do(func() { data, err = h.Files[file], h.ReadErr })
 	}
-	return data
+	return data, err
 }
 
 func (h *Host) Erase(_ context.Context, floor, next uint64) error {

@@ -71,9 +71,14 @@ func (f *RoundFiles) Write(ctx context.Context, round uint64, file string, data 
 	})
 }
 
-func (f *RoundFiles) Read(round uint64, file string) []byte {
-	data, _ := os.ReadFile(f.path(round, file)) // unreadable is as good as absent
-	return data
+func (f *RoundFiles) Read(round uint64, file string) ([]byte, error) {
+	data, err := os.ReadFile(f.path(round, file))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return data, nil
 }
 
 func (f *RoundFiles) Failing() bool { return f.dir.Err() != nil }

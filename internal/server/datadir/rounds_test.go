@@ -53,10 +53,10 @@ func TestTheRecordOutlastsItsEraUntilTheArchiveHasIt(t *testing.T) {
 	d = must.Get(Open(path, founding.Replaced(1, 10).Federation, 2, logger))
 	defer d.Close()
 	files := d.RoundFiles(nil)
-	if record, held := files.Read(9, round.RecordFile), files.Read(9, "held"); record == nil || held != nil {
+	if record, held := must.Get(files.Read(9, round.RecordFile)), must.Get(files.Read(9, "held")); record == nil || held != nil {
 		t.Errorf("the new era has the record %q, and the seeds %q", record, held)
 	}
-	if must.Get(0, files.Erase(t.Context(), 10, 10)); files.Read(9, round.RecordFile) != nil {
+	if must.Get(0, files.Erase(t.Context(), 10, 10)); must.Get(files.Read(9, round.RecordFile)) != nil {
 		t.Error("round 9 is in the archive, and still has its record")
 	}
 }
@@ -79,5 +79,16 @@ func TestTextsAreOverwrittenAfterACrashAndAtTheEndOfAnEra(t *testing.T) {
 		if left := must.Get(io.ReadAll(old)); !bytes.Equal(left, make([]byte, len(text))) {
 			t.Errorf("%s was not overwritten, and has %q", file, left)
 		}
+	}
+}
+
+func TestAnUnreadableFileIsNotTakenForAMissingOne(t *testing.T) {
+	files := (&Dir{path: t.TempDir()}).RoundFiles(nil)
+	if data, err := files.Read(5, "file"); data != nil || err != nil {
+		t.Errorf("a missing file: %q, %v", data, err)
+	}
+	must.Get(0, os.MkdirAll(files.path(5, "file"), 0o700))
+	if _, err := files.Read(5, "file"); err == nil {
+		t.Error("a folder was read as a file")
 	}
 }
