@@ -66,7 +66,7 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 		if errors.Is(err, errLastCopy) {
 			err = join(ctx, cfg, inv, id, dial, fetchTimeout)
 		}
-		unanswered := err == errTooFew || err == ErrUnreachable
+		unanswered := err == ErrTooFew || err == ErrUnreachable
 		if !unanswered || pause > lastJoinPause || time.Since(began) >= fetchTimeout || !wait.Sleep(ctx, pause) {
 			return err
 		}
@@ -111,10 +111,10 @@ func join(
 	c.state.UseFederation(fed)
 	progress("the servers are the ones that the invitation names; asking them to let you in")
 	number, err := c.enrol(ctx)
-	for c.enterEra() && (err == errTooFew || err == ErrOtherVersion) {
+	for c.enterEra() && (err == ErrTooFew || err == ErrOtherVersion) {
 		number, err = c.enrol(ctx)
 	}
-	if err == errTooFew && cutShort && ctx.Err() == nil {
+	if err == ErrTooFew && cutShort && ctx.Err() == nil {
 		return errLastCopy
 	} else if err != nil {
 		return err
@@ -251,7 +251,8 @@ type enrolResult struct {
 	err    error
 }
 
-var errTooFew = errors.New("too few servers answered to finish joining: run the same command again later; the invitation is not lost")
+// ErrTooFew is returned by [Join] when some servers answer, but fewer than three agree.
+var ErrTooFew = errors.New("too few servers answered to finish joining: run the same command again later; the invitation is not lost")
 
 // enrol asks every server to enrol the client, and returns what three servers agree on. A slow
 // server never delays acting on another server's Moved or Era message. A server that has moved is
@@ -276,7 +277,7 @@ func (c *Client) enrol(ctx context.Context) (uint32, error) {
 		if countAgreeing(results, enrolResult{err: ErrOtherVersion}) >= session.MinAgreeing {
 			return ErrOtherVersion
 		}
-		return errTooFew
+		return ErrTooFew
 	}
 	for !c.eraIsOver() {
 		for i := range servers {

@@ -193,6 +193,7 @@ func problemName(err error) string {
 		client.ErrUsed: "used", client.ErrCancelled: "refused", client.ErrInvalid: "refused",
 		client.ErrSuspended: "refused", client.ErrOtherVersion: "version", abfile.ErrDamaged: "keyDamaged",
 		client.ErrUnreachable: "unreachable", abfile.ErrStorage: "storage", client.ErrShortPassphrase: "short",
+		client.ErrStalled: "stalled", client.ErrTooFew: "stalled",
 	} {
 		if errors.Is(err, known) {
 			return name

@@ -107,7 +107,7 @@
         start(passphrase);
       };
     } else if (problem) {
-      show(problem, ["failed", "unreachable", "version"].includes(problem) && "again", problem === "failed" && detail);
+      show(problem, ["failed", "unreachable", "stalled", "version"].includes(problem) && "again", problem === "failed" && detail);
     } else {
       history.replaceState(history.state, "", location.pathname + location.search);
       navigator.storage.persist?.(); // or the browser may drop the folder when its disk is full
