@@ -26,6 +26,8 @@ func Example() {
 			fmt.Println("saved by servers", e.Servers)
 		case client.Retry:
 			fmt.Println("retrying:", e.Why)
+		case client.Kept: // ask its owner, and then call SendAgain or Cancel
+			fmt.Println("not sent:", e.Why)
 		case client.Published:
 			fmt.Println("published in round", e.Round)
 		}

@@ -36,7 +36,7 @@ func TestAPostHasNotLeftWhileNoServerCanBeReached(t *testing.T) {
 				}
 				w.until(7, 0.9)
 				if do == "post" || do == "cancel late" {
-					w.wantEvents(" accepted queued retry3")
+					w.wantEvents(" accepted queued")
 				}
 				if do == "cancel late" && w.client.Cancel(id) != nil {
 					t.Errorf("%s: it cannot be cancelled, though it never left", name)

@@ -275,23 +275,17 @@ func (c *Client) leaves(round uint64) bool {
 }
 
 // recall puts a round's post back in the queue, if nothing has left. A client with no line gets no
-// record, so without this its post would stay in that round, past cancelling.
+// record, so without this its post would stay in that round, past cancelling. The post has had no
+// Sent event, so it gets no Retry.
 func (q *queue) recall(round uint64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if b := &q.built[round%2]; b.round == round && b.atHome {
 		b.atHome, b.recalled = false, true
 		id, kept := q.state.Outbox.Recall(round)
-		q.events.add(notPublished(id, round, kept, "nothing left this machine before the round closed"))
+		q.events.add(Event{Kind: Kept, Post: PostID(id), Reason: kept, Why: kept.Why()})
+		q.events.add(Event{Kind: Changed})
 	}
-}
-
-// notPublished returns the event for a post that is not in its round.
-func notPublished(id, round uint64, kept Reason, why string) Event {
-	if kept != 0 {
-		return Event{Kind: Kept, Post: PostID(id), Round: round, Reason: kept, Why: kept.Why()}
-	}
-	return Event{Kind: Retry, Post: PostID(id), Round: round, Why: why}
 }
 
 func (q *queue) Saved(round uint64, client uint32, servers []int) {
@@ -317,9 +311,11 @@ func (q *queue) Settle(res session.Result) {
 	if b := &q.built[r.Number%2]; b.round == r.Number {
 		b.atHome = false
 	}
-	e := notPublished(id, r.Number, kept, res.Why)
+	e := Event{Kind: Retry, Post: PostID(id), Round: r.Number, Why: res.Why}
 	if published {
-		e = Event{Kind: Published, Post: PostID(id), Round: r.Number}
+		e.Kind, e.Why = Published, ""
+	} else if kept != 0 {
+		e.Kind, e.Reason, e.Why = Kept, kept, kept.Why()
 	}
 	q.events.add(e)
 	id = q.state.Outbox.SettleCopy(r, evidence, q.nonces())

@@ -17,6 +17,7 @@ Go offline in a browser, and write a post. The page said "Connected" for 27 s, a
 ## Fix
 
 If a round's offers end and none has reached a connection, its post goes back to the queue, and can be cancelled. The socket refuses that header from then on. All this happens with a post or without.
+At first the recall was reported as `Retry`. That event means that a record has spoken, and the drills check so. The post now just stays waiting.
 An entry that is late with a reply does not count as connected. A browser's client hangs up when the browser says that it is offline.
 `Join` returns `ErrStalled` once three servers have been stalled for 15 s.
 

@@ -27,3 +27,18 @@ func TestAnUnknownReasonIsRefused(t *testing.T) {
 		t.Error("it was taken")
 	}
 }
+
+func TestARecalledPostSkipsARoundAndStaysKept(t *testing.T) {
+	for _, why := range []Reason{0, Copied} {
+		var box Outbox
+		box.Add(1, "x", unguarded, written)
+		box.Take(anyRound(5, 0))
+		box.KeepAll(why)
+		if id, kept := box.Recall(5); kept != why || id != 0 != (why != 0) || box.Posts()[0].Sent() {
+			t.Errorf("kept for %d: recalled %d, for %d", why, id, kept)
+		}
+		if next, after := box.Take(anyRound(6, 0)), box.Take(anyRound(7, 0)); next.ID != 0 || after.ID != 0 != (why == 0) {
+			t.Errorf("kept for %d: sent %d, and then %d", why, next.ID, after.ID)
+		}
+	}
+}

@@ -218,13 +218,14 @@ func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool
 	return sent.ID, listed == 1, sent.kept.gravest()
 }
 
-// Recall takes back the post of a round whose header has reached no connection, and never will. It returns that
-// post's ID, or zero, and why the post is kept, if it is. The post waits for the round after next, as after Settle.
+// Recall takes back the post of a round whose header has reached no connection, and never will. The post waits
+// for the round after next, as after Settle. If it now waits for its owner's word, Recall returns its ID and the reason.
 func (o *Outbox) Recall(round uint64) (id uint64, kept Reason) {
 	for i := range o.slots {
 		p := &o.slots[i]
 		selected := int(p.sent) & equal(p.round, round)
-		id, kept = id|p.ID&-uint64(selected), kept|p.kept&Reason(-selected)
+		asks := selected & equal(p.cancelledAt, 0) &^ equal(uint64(p.kept), 0)
+		id, kept = id|p.ID&-uint64(asks), kept|p.kept&Reason(-asks)
 		recalled := *p
 		recalled.sent, recalled.round, recalled.Nonce = 0, round+2, 0
 		p.setIf(selected, &recalled)
