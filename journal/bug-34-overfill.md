@@ -20,7 +20,7 @@ The table's width followed the posts of earlier rounds. It halved after quiet ro
 We could have kept late members out of a full round instead. But that round would be published without people who tried.
 A warning alone, above 98,304 members, would have left the review's worst case open. There 103,000 colluders named the sender.
 
-An upgraded server replays older blocks. So the rules begin with the first block that has [the new statement Upgrade](../docs/protocol.md#newer-rules) from three servers.
+An upgraded server replays older blocks. So the rules begin with the first block that has the new statement Upgrade ([since deleted](upgrading.md)) from three servers.
 The second rule also spares the rounds that had their terms by then. Some servers may have voted on those under the older program, and the others must vote alike.
 
 ## Cost

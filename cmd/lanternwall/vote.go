@@ -12,8 +12,8 @@ import (
 )
 
 func voteCommand() *cobra.Command {
-	return groupCommand("vote", "Vote on a newsroom, a member, a server's seat, the rules or a stuck round",
-		replaceCommand(), rulesCommand(), removeCommand(), voidCommand(),
+	return groupCommand("vote", "Vote on a newsroom, a member, a server's seat, the rules, a stuck round or an upgrade",
+		replaceCommand(), rulesCommand(), removeCommand(), voidCommand(), upgradeCommand(),
 		newsroomVoteCommand("quota NEWSROOM NUMBER",
 			"Let a newsroom use the invitations numbered 1 to NUMBER, unless they were cancelled", 2, nil),
 		newsroomVoteCommand("suspend NEWSROOM", "Admit none of a newsroom's clients, and enrol no more", 1, new(true)),

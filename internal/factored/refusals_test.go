@@ -72,15 +72,15 @@ func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
 func TestNothingIsOpenedWithoutRoomForEveryClient(t *testing.T) {
 	const limit = federation.PostsPerWidth * federation.MinWidth
 	for _, c := range []struct {
-		clients       uint32
-		fits, aborted bool
-	}{{limit, true, false}, {limit + 1, true, true}, {limit + 1, false, false}} {
+		clients uint32
+		aborted bool
+	}{{limit, false}, {limit + 1, true}} {
 		f := idleTable()
 		admitted := []receipt.SubmissionID{{Client: receipt.Contributor(1)}, {Client: receipt.Contributor(2)}, {Client: receipt.Contributor(3)}}
 		for client := range c.clients {
 			admitted = append(admitted, receipt.SubmissionID{Client: client + 1})
 		}
-		f.Buckets, f.FitsMembers = [][]receipt.SubmissionID{admitted}, c.fits
+		f.Buckets = [][]receipt.SubmissionID{admitted}
 		ended, cancel := context.WithCancel(t.Context())
 		cancel() // so that the first wait of an audit fails
 		f.Locked(func() {

@@ -31,7 +31,7 @@ func (e Absent) serialize(c *coder.Coder) Statement {
 
 func (e Absent) check(l *Ledger, from int) error {
 	r := l.unclosedRound(e.Round)
-	return effectIf(l.Upgraded() && r != nil && r.namedAbsent[from-1] == 0 && e.Servers != 0)
+	return effectIf(r != nil && r.namedAbsent[from-1] == 0 && e.Servers != 0)
 }
 
 func (e Absent) apply(l *Ledger, from int) {

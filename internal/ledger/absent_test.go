@@ -28,7 +28,6 @@ func TestAnAbsentServerCountsAsAHolder(t *testing.T) {
 		"three, and nobody waits":      {absent: lastThree, namers: five[:3]},
 	} {
 		w := openedLedger(t, whole, 300)
-		w.submit(Upgrade{}, five...)
 		waiting := members(1, 300, 0)
 		w.submit(Holdings{2, waiting}, c.holders...)
 		w.submit(Absent{2, c.absent}, c.namers...)
@@ -49,7 +48,6 @@ func TestAnAbsentServerCountsAsAHolder(t *testing.T) {
 // The censors and the absent server have named a false header, and client 2 is excluded meanwhile.
 func TestWhoIsAdmittedBesideAnAbsentServer(t *testing.T) {
 	w := openedLedger(t, whole, 2)
-	w.submit(Upgrade{}, five...)
 	w.submit(Holdings{2, members(1, 2, 0)}, 1, 2, 3, 4)
 	w.submit(Holdings{2, members(1, 2, 1)}, 5, 6, 7)
 	w.submit(Absent{2, 0b10000}, 1, 2, 3)
@@ -62,8 +60,6 @@ func TestWhoIsAdmittedBesideAnAbsentServer(t *testing.T) {
 
 func TestAnAbsentWithoutEffect(t *testing.T) {
 	w := openedLedger(t, whole, 1)
-	w.refuses(errNoEffect, Absent{2, 1}, 1) // an older program skipped it
-	w.submit(Upgrade{}, five...)
 	w.refuses(errNoEffect, Absent{2, 0}, 1)
 	w.refuses(errNoEffect, Absent{1, 1}, 1)
 	before := w.Snapshot()
@@ -91,7 +87,6 @@ func TestWhenNamesAreAwaited(t *testing.T) {
 		"the round has closed": {holders: five[:4], voters: five},
 	} {
 		w := openedLedger(t, whole, 1)
-		w.submit(Upgrade{}, five...)
 		w.submit(Holdings{2, members(1, 1, 0)}, c.holders...)
 		w.submit(Absent{2, 0b10000}, append(c.namers, 1)...)
 		if w.submit(Close{2}, c.voters...); c.then != nil {

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"crypto/sha256"
-	"math/bits"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
@@ -38,31 +37,7 @@ func (e Audited) check(l *Ledger, from int) error {
 	return effectIf(r != nil && !r.audited() && r.auditHashes[from-1] == [32]byte{})
 }
 
-func (e Audited) apply(l *Ledger, from int) {
-	if l.CountsAudits() {
-		l.undecidedRound(e.Round).auditHashes[from-1] = e.Hash
-	}
-}
-
-// CountsAudits reports whether some block has had Audited from three servers. Until then an Audited
-// leaves no trace, and its server must submit it again.
-//
-// Upgraded servers replay an older program's blocks from different snapshots. That program skipped
-// the Audited that two liars may have put there, so this one must skip them too. No such block has three.
-func (l *Ledger) CountsAudits() bool { return l.remembers }
-
-// beginCountingAudits is called before a block's statements are applied.
-func (l *Ledger) beginCountingAudits(statements []Signed) {
-	var auditors serverSet
-	for _, s := range statements {
-		if _, is := s.Statement.(Audited); is && l.checkStatement(s) == nil {
-			auditors |= setOf(s.From)
-		}
-	}
-	if bits.OnesCount8(uint8(auditors)) > federation.Faulty { // doing so again changes nothing
-		l.beginRemembering()
-	}
-}
+func (e Audited) apply(l *Ledger, from int) { l.undecidedRound(e.Round).auditHashes[from-1] = e.Hash }
 
 // A Fact is something that the log fixes about a round, and on which a share depends.
 // See "Witnessing" in docs/protocol.md.

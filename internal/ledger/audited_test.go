@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
@@ -77,20 +76,6 @@ func TestFiveOperatorsCanVoidAnAuditedRound(t *testing.T) {
 	}
 }
 
-func TestASnapshotLeavesOutAnEmptyListOfAudits(t *testing.T) {
-	w := decidedLedger(t)
-	w.submit(VoidVote{2}, 1)
-	w.submit(Close{3}, five...)
-	w.beginRemembering() // so that one Audited counts
-	without := w.Snapshot()
-	w.submit(Audited{3, audited.Hash}, 1)
-	with := w.Snapshot()
-	clear(with[len(without):])
-	if _, err := Restore(w.fed.Federation, with); err == nil || !bytes.HasPrefix(with, without) {
-		t.Errorf("a second encoding of the snapshot gave the error %v", err)
-	}
-}
-
 func TestTrapAFactsHashCoversAllOfTheFact(t *testing.T) {
 	hashes := func(first int) (list []Commitment) {
 		for n := range 7 {
@@ -127,42 +112,5 @@ func TestTrapAFactsHashCoversAllOfTheFact(t *testing.T) {
 				t.Errorf("with a fork in %s, fact %d is known: %v, and differs: %v", name, f, known, a != b)
 			}
 		}
-	}
-}
-
-// Programs with the protocol lanternwall/v1 skip Audited, but a lying proposer can put it in their
-// blocks. At the upgrade one server starts from a snapshot that such a program took after the block.
-// Another had stopped a little sooner, and so applies the block with this program.
-func TestStatementsPlantedBeforeAnUpgradeDoNotSplitTheLedger(t *testing.T) {
-	w := closedLedgerOf(t, factored)
-	ahead, behind := must.Get(Restore(w.fed.Federation, w.Snapshot())), w.Ledger
-	ahead.Apply(w.clock, nil)
-	behind.Apply(w.clock, from(audited, 6, 7, 7))
-	if !bytes.Equal(ahead.Snapshot(), behind.Snapshot()) {
-		t.Error("the planted statements have left a trace")
-	}
-	for _, l := range []*Ledger{ahead, behind} {
-		l.Apply(w.clock, from(audited, 1, 2, 3))
-		l.Apply(w.clock, from(GiveUp{2}, 3, 4, 5, 6, 7))
-	}
-	if !bytes.Equal(ahead.Snapshot(), behind.Snapshot()) {
-		t.Error("one server has given the round up, and the other never will")
-	}
-}
-
-// Only an Audited that an honest server could have made shows that a block is not an older program's.
-func TestOnlyThreeAuditsInOneBlockBeginTheCount(t *testing.T) {
-	w := closedLedgerOf(t, factored)
-	w.Apply(w.clock, slices.Concat(from(audited, 6, 7), from(Close{3}, 1), from(Audited{9, audited.Hash}, 2)))
-	w.submit(audited, 1, 2)
-	if w.CountsAudits() {
-		t.Fatal("audits count too soon")
-	}
-	w.submit(audited, 1, 2, 3)
-	if w.submit(audited, 4); !w.CountsAudits() || w.round(2).Audited() {
-		t.Fatal("audits do not count, or the earlier ones do")
-	}
-	if w.submit(audited, 5); !w.round(2).Audited() {
-		t.Error("five are not enough")
 	}
 }

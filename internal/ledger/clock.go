@@ -32,17 +32,12 @@ type clockState struct {
 	freshRound uint64 // the first whose terms were made after the last setting
 }
 
-func (s *clockState) inUse() bool {
-	return s.offset > 0 || s.clockVotes.voters(ClockVote{}) != 0
-}
-
 func (s *clockState) serialize(c *coder.Coder) {
 	c.Uint64(&s.offset)
 	c.Uint64(&s.freshRound)
 	for n := 1; n <= federation.Size; n++ {
 		s.clockVotes.serialize(c, n, 1)
 	}
-	c.Require(s.inUse())
 }
 
 func (ClockVote) kind() uint8 { return 19 }
@@ -63,16 +58,12 @@ func (e ClockVote) check(l *Ledger, from int) error {
 	if e.Offset != l.offset || l.now.Sub(e.Clock) <= MaxClockLead || e.Expires.Sub(l.now) > clockVoteLife {
 		return errNoEffect
 	}
-	// A later vote replaces a pending one. Otherwise a vote that an older program had skipped could
-	// keep the next one out of one ledger, and that one the next out of the other, for ever.
-	pending := l.clockVotes[from-1]
-	return effectIf(e.Expires.After(l.now) && (len(pending) == 0 || e.Expires.After(pending[0].Expires)))
+	return effectIf(l.clockVotes.check(e, from, l.now) == nil)
 }
 
 // apply takes the middle of five clocks, which lies between two honest ones. The deadlines of the open
 // rounds are in records already, and cannot change. So those rounds close with no voucher, and are never opened.
 func (e ClockVote) apply(l *Ledger, from int) {
-	l.clockVotes[from-1] = nil
 	if !l.clockVotes.cast(e, from).quorum() {
 		return
 	}
@@ -100,12 +91,7 @@ func (l *Ledger) LogTime(t time.Time) time.Time {
 
 // VoteLead returns how far the time by which operators' votes lapse is ahead of the ledger's. That time is the
 // log's, which is never set back, so no vote that has lapsed can count again.
-func (l *Ledger) VoteLead() (milliseconds int64) {
-	if !l.Upgraded() {
-		return 0
-	}
-	return int64(l.offset)
-}
+func (l *Ledger) VoteLead() (milliseconds int64) { return int64(l.offset) }
 
 // voteTime returns the time by which operators' votes lapse.
 func (l *Ledger) voteTime() time.Time { return time.UnixMilli(l.now.UnixMilli() + l.VoteLead()) }
@@ -113,5 +99,5 @@ func (l *Ledger) voteTime() time.Time { return time.UnixMilli(l.now.UnixMilli() 
 // ClockVote returns the vote of a server whose clock shows t, and whether to submit it.
 func (l *Ledger) ClockVote(server int, t time.Time) (vote ClockVote, due bool) {
 	vote = ClockVote{l.offset, time.UnixMilli(t.UnixMilli()).UTC(), l.now.Add(clockVoteLife)}
-	return vote, len(l.clockVotes[server-1]) == 0 && l.checkStatement(Signed{server, vote}) == nil
+	return vote, l.checkStatement(Signed{server, vote}) == nil
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -101,46 +100,12 @@ func TestTheLastRoundOfAnEraEndsWhenTheTimeIsSetBack(t *testing.T) {
 	if !w.Frozen() || w.NextToClose() != 5 {
 		t.Errorf("frozen is %v, and round %d is next to close", w.Frozen(), w.NextToClose())
 	}
-	if w.Ledger, _ = Restore(w.fed.Federation, w.NextEraSnapshot()); !w.Now().Equal(now) || !w.LogTime(now).Equal(now) {
+	if w.Ledger, _ = NewEra(w.fed.Federation, w.NextEraSnapshot()); !w.Now().Equal(now) || !w.LogTime(now).Equal(now) {
 		t.Errorf("the next era begins at %v, and its log at %v", w.Now(), w.LogTime(now))
 	}
 }
 
-func TestASnapshotHasNoEmptyClockState(t *testing.T) {
-	w, _ := ledgerAhead(t)
-	plain, header := w.Snapshot(), 1+32+8
-	flagged := bytes.Join([][]byte{plain[:header], make([]byte, 8+8+7*4), plain[header:]}, nil)
-	flagged[0] |= hasClockState
-	if _, err := Restore(w.fed.Federation, flagged); err == nil {
-		t.Error("a snapshot has two encodings")
-	}
-	flagged[header+7] = 1
-	if _, err := Restore(w.fed.Federation, flagged); err != nil {
-		t.Errorf("with an offset: %v", err)
-	}
-}
-
-// Two liars put a ClockVote in a block of a program that skipped it, and one upgraded server replays that
-// block. They then vote again and again, so that each vote finds an older one pending in only one ledger.
-func TestClockVotesPlantedBeforeAnUpgradeLeaveNoLastingTrace(t *testing.T) {
-	w := openedLedger(t, federationtest.Options{}, 3)
-	w.Apply(w.clock, nil)
-	skipped, replayed := must.Get(Restore(w.fed.Federation, w.Snapshot())), w.Ledger
-	lie := func() []Signed {
-		return from(ClockVote{Clock: w.clock.Add(-time.Hour), Expires: w.clock.Add(clockVoteLife)}, 6, 7)
-	}
-	replayed.Apply(w.clock, lie())
-	for range 10 {
-		w.clock = w.clock.Add(clockVoteLife / 2)
-		skipped.Apply(w.clock, lie())
-		replayed.Apply(w.clock, lie())
-	}
-	if !bytes.Equal(skipped.Snapshot(), replayed.Snapshot()) {
-		t.Error("the ledgers still differ after five minutes")
-	}
-}
-
-func TestOnlyALaterClockVoteReplacesAPendingOne(t *testing.T) {
+func TestAServerHasOneClockVotePending(t *testing.T) {
 	w, now := ledgerAhead(t)
 	first := w.clockVote(now)
 	w.submit(first, 1)
@@ -151,9 +116,7 @@ func TestOnlyALaterClockVoteReplacesAPendingOne(t *testing.T) {
 	if due {
 		t.Error("an honest server would vote again after every block")
 	}
-	w.submit(second, 1)
 	w.restore()
-	w.refuses(errNoEffect, first, 1)
 	w.refuses(errNoEffect, second, 1)
 	w.clock = second.Expires
 	w.Apply(w.clock, nil)
@@ -163,7 +126,6 @@ func TestOnlyALaterClockVoteReplacesAPendingOne(t *testing.T) {
 // Three operators' votes lapse. Three clocks then fall back, and two liars add their own and replay the votes.
 func TestALapsedVoteStaysLapsedWhenClocksFallBack(t *testing.T) {
 	w := openedLedger(t, federationtest.Options{}, 3)
-	w.submit(Upgrade{}, five...)
 	then := w.clock
 	change, _ := w.changeVote(7)
 	w.submit(change, 1, 2, 3)
@@ -177,25 +139,19 @@ func TestALapsedVoteStaysLapsedWhenClocksFallBack(t *testing.T) {
 }
 
 func TestOperatorsCanVoteAfterTheTimeIsSetBack(t *testing.T) {
-	for _, upgraded := range []bool{false, true} { // an older program's votes were in the ledger's time
-		w, now := ledgerAhead(t)
-		if upgraded {
-			w.submit(Upgrade{}, five...)
-		}
-		w.submit(w.clockVote(now), five...)
-		change, _ := w.changeVote(7)
-		if change.Expires = now.Add(time.Hour); upgraded {
-			w.submit(change, five...)
-			change.Expires = change.Expires.Add(time.Duration(w.VoteLead()) * time.Millisecond)
-		}
-		w.submit(change, 1, 2, 3, 4)
-		if _, carried := w.Succession(); carried || len(w.ChangeMotions()) != 1 {
-			t.Fatalf("upgraded is %v: carried is %v, and the motions are %v", upgraded, carried, w.ChangeMotions())
-		}
-		w.clock = w.LogTime(now.Add(time.Hour))
-		if w.Apply(w.clock, nil); len(w.ChangeMotions()) > 0 {
-			t.Errorf("upgraded is %v: the votes last over an hour", upgraded)
-		}
+	w, now := ledgerAhead(t)
+	w.submit(w.clockVote(now), five...)
+	change, _ := w.changeVote(7)
+	change.Expires = now.Add(time.Hour)
+	w.submit(change, five...)
+	change.Expires = change.Expires.Add(time.Duration(w.VoteLead()) * time.Millisecond)
+	w.submit(change, 1, 2, 3, 4)
+	if _, carried := w.Succession(); carried || len(w.ChangeMotions()) != 1 {
+		t.Fatalf("carried is %v, and the motions are %v", carried, w.ChangeMotions())
+	}
+	w.clock = w.LogTime(now.Add(time.Hour))
+	if w.Apply(w.clock, nil); len(w.ChangeMotions()) > 0 {
+		t.Error("the votes last over an hour")
 	}
 }
 
@@ -203,7 +159,6 @@ func TestOperatorsCanVoteAfterTheTimeIsSetBack(t *testing.T) {
 func TestTheFoundingWaitsForAllSevenKeys(t *testing.T) {
 	for _, lastTwoCome := range []bool{true, false} {
 		w := newTestLedger(t, federationtest.Options{})
-		w.submit(Upgrade{}, five...)
 		if w.submit(SealingKey{1, []byte{1}}, five...); len(w.Rounds()) > 0 {
 			t.Fatal("it has opened with five keys")
 		}

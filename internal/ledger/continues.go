@@ -4,13 +4,9 @@ import "slices"
 
 // Continues reports whether l has kept all that no block can take from an earlier ledger. If it has not,
 // the two are of different histories. See "Two histories" in docs/protocol.md.
-//
-// Admissions count only after the [Upgrade]. An older program may have begun to remember them at a later
-// round than a replay of its blocks does.
 func (l *Ledger) Continues(earlier *Ledger) bool {
 	return l.NextToClose() >= earlier.NextToClose() &&
 		continuesEach(l.clients, earlier.clients, client.continues) &&
-		(!earlier.Upgraded() || continuesEach(l.clients, earlier.clients, client.keepsAdmission)) &&
 		continuesEach(l.newsrooms, earlier.newsrooms, Newsroom.continues)
 }
 
@@ -20,11 +16,8 @@ func continuesEach[T any](later, earlier []T, continues func(later, earlier T) b
 }
 
 func (c client) continues(earlier client) bool {
-	return c.key == earlier.key && c.invitation == earlier.invitation && (c.ban != 0 || earlier.ban == 0)
-}
-
-func (c client) keepsAdmission(earlier client) bool {
-	return c.last == earlier.last || c.last.Round > earlier.last.Round
+	return c.key == earlier.key && c.invitation == earlier.invitation && (c.ban != 0 || earlier.ban == 0) &&
+		(c.last == earlier.last || c.last.Round > earlier.last.Round)
 }
 
 func (n Newsroom) continues(earlier Newsroom) bool {

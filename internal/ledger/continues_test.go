@@ -12,8 +12,7 @@ import (
 func TestALedgerThatHasLostSomethingIsOfAnotherHistory(t *testing.T) {
 	w := openedLedger(t, federationtest.Options{}, 3)
 	w.finish(2, published)
-	w.submit(Upgrade{}, five...)
-	w.remembers, w.clients[0].last, w.clients[1].ban = true, receipt.Admission{Round: 2, Header: [4]byte{1}}, federation.Excluded
+	w.clients[0].last, w.clients[1].ban = receipt.Admission{Round: 2, Header: [4]byte{1}}, federation.Excluded
 	w.newsrooms[0].Version, w.newsrooms[0].Cancelled = 2, Serials{{10, 20}}
 	for name, c := range map[string]struct {
 		change    func(*Ledger)
@@ -39,21 +38,5 @@ func TestALedgerThatHasLostSomethingIsOfAnotherHistory(t *testing.T) {
 		if c.change(later); later.Continues(w.Ledger) != c.continues {
 			t.Errorf("%s: it continues: %v", name, !c.continues)
 		}
-	}
-}
-
-// The first audit got four Audited, and was given up. The program of lanternwall/2 remembered admissions only
-// from a round with five. So its snapshot lacks what a server gets that replays those blocks after an upgrade.
-func TestAnOlderProgramsSnapshotMayLackAnAdmission(t *testing.T) {
-	w := withShortAbsence(t, 1)
-	w.submit(Holdings{2, members(1, 1, 7)}, five...)
-	w.submit(Close{2}, five...)
-	w.submit(audited, 1, 2, 3, 4)
-	w.submit(GiveUp{2}, five...)
-	w.wantLast(1, members(1, 1, 7)[0].In(2))
-
-	older := must.Get(Restore(w.Ledger.fed, w.Snapshot()))
-	if older.clients[0].last = (receipt.Admission{}); !older.Continues(w.Ledger) {
-		t.Error("a server that was away would stop")
 	}
 }

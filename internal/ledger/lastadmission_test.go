@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"crypto/ed25519"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -10,13 +9,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
-
-// These vectors were made by the last program that remembered no admissions.
-func TestAnOlderLogReplaysToTheSameState(t *testing.T) {
-	if !*update {
-		checkVectors(t, "testdata/before-admissions.json", factored)
-	}
-}
 
 func (w *testLedger) wantLast(n uint32, want receipt.Admission) {
 	w.t.Helper()
@@ -46,21 +38,6 @@ func (w *testLedger) auditRound() {
 	w.finish(round, published)
 }
 
-func TestTheFirstAuditedRoundsAdmissionsAreRemembered(t *testing.T) {
-	w := withShortAbsence(t, 3)
-	w.submit(Holdings{2, members(1, 2, 7)}, five...)
-	w.submit(Close{2}, five...)
-	w.submit(audited, 1, 2)
-	if last := w.client(1).last; last != (receipt.Admission{}) {
-		t.Errorf("%+v is remembered before audits count", last)
-	}
-	w.Apply(w.clock, slices.Concat(from(Holdings{3, members(2, 3, 8)}, five...), from(audited, 3, 4, 5)))
-	w.reload()
-	w.wantLast(1, members(1, 1, 7)[0].In(2))
-	w.wantLast(2, members(2, 2, 8)[0].In(3))
-	w.wantLast(3, members(3, 3, 8)[0].In(3))
-}
-
 // Or a folder that is restored in that time would publish its post a second time.
 func TestAnAdmissionIsNamedBeforeTheFirstAudit(t *testing.T) {
 	w := withShortAbsence(t, 3)
@@ -73,21 +50,6 @@ func TestAnAdmissionIsNamedBeforeTheFirstAudit(t *testing.T) {
 	w.wantLast(3, receipt.Admission{})
 	if !slices.Equal(w.Snapshot(), before) {
 		t.Error("asking has changed the ledger")
-	}
-}
-
-// The last program skipped statements of kinds that it did not know, but a lying proposer could put
-// them in its blocks. They must not change which of that program's Holdings count in a replay.
-func TestPlantedStatementsChangeNoAdmissionInAnOlderLog(t *testing.T) {
-	w := withShortAbsence(t, 1)
-	m := members(1, 1, 7)
-	w.submit(Close{2}, five...)
-	w.submit(audited, 6, 7)
-	old := statementKinds[1] // whatever type an older program's Holdings are read as
-	held := reflect.ValueOf(Holdings{3, m}).Convert(reflect.TypeOf(old)).Interface().(Statement)
-	w.Apply(w.clock, slices.Concat(from(Holdings{3, m}, 6, 7), from(held, 1, 2, 3, 4, 5)))
-	if len(w.round(3).Buckets) != 1 || w.Snapshot()[0] != version {
-		t.Errorf("the round has %d buckets, and the snapshot has version %d", len(w.round(3).Buckets), w.Snapshot()[0])
 	}
 }
 
@@ -108,6 +70,6 @@ func TestTheLastAdmissionStaysWithTheKeyAndNotTheNumber(t *testing.T) {
 	w.wantLast(1, last)
 
 	w.succession = &federation.Succession{First: w.NextToClose()}
-	w.Ledger = must.Get(Restore(w.fed.Federation, w.NextEraSnapshot()))
+	w.Ledger = must.Get(NewEra(w.fed.Federation, w.NextEraSnapshot()))
 	w.wantLast(1, last)
 }

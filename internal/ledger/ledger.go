@@ -53,8 +53,6 @@ type Ledger struct {
 	numClosed  int
 	sizer      tableSizer
 
-	upgradedFrom uint64 // the first round whose terms are made after the [Upgrade], or zero before that
-
 	servers [federation.Size]serverState
 
 	newsroomVotes pendingVotes[NewsroomVote]
@@ -142,8 +140,6 @@ func (l *Ledger) Apply(blockTime time.Time, statements []Signed) {
 	l.removalVotes.expire(l.voteTime())
 	l.changeVotes.expire(l.voteTime())
 	l.clockVotes.expire(l.now)
-	l.beginCountingAudits(statements)
-	l.countUpgrades(statements)
 	for _, s := range statements {
 		if l.checkStatement(s) == nil {
 			s.Statement.apply(l, s.From)

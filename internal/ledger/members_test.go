@@ -17,7 +17,11 @@ import (
 // withShortAbsence returns a ledger that sweeps after every published round, and whose
 // members have really enrolled: member n with secretKey(n) and invitation n.
 func withShortAbsence(t *testing.T, count uint32) *testLedger {
-	w := openedLedger(t, federationtest.Options{Absence: sweepsPerAbsence * 30 * time.Second}, 0)
+	return withShortAbsenceOf(t, federation.Factored, count)
+}
+
+func withShortAbsenceOf(t *testing.T, tables federation.Tables, count uint32) *testLedger {
+	w := openedLedger(t, federationtest.Options{Tables: tables, Absence: sweepsPerAbsence * 30 * time.Second}, 0)
 	for n := range count {
 		w.submit(enrol(w.fed.Invite(n+1).Enrol(secretKey(n+1))), 1)
 	}
@@ -158,7 +162,7 @@ func TestTrapANumberOutlivesEveryKeyThatKnewItsMember(t *testing.T) {
 }
 
 func TestAFullFederationGetsItsNumbersBack(t *testing.T) {
-	w := withShortAbsence(t, 2)
+	w := withShortAbsenceOf(t, federation.Whole, 2) // factored tables have room for fewer
 	w.publishRounds(sweepsPerAbsence+1, 1)
 	full := append(slices.Clone(w.leases), make([]lease, MaxClients-2)...)
 	few := w.leases

@@ -124,10 +124,9 @@ func TestImpossibleSnapshots(t *testing.T) {
 	must.Get(Restore(w.fed.Federation, good))
 	first, second := []byte{0, 0, 0, 1, 'a', 1}, []byte{0, 0, 0, 2, 'a', 2}
 	for name, snapshot := range map[string][]byte{
-		"another version":                     append([]byte{version + 2}, good[1:]...),
-		"another version, without admissions": append([]byte{version + 2}, New(w.fed.Federation).Snapshot()[1:]...),
-		"a hash of server 0":                  bytes.Replace(good, []byte("\x01tag"), []byte("\x00tag"), 1),
-		"a holding twice":                     bytes.Replace(good, second, first, 1),
+		"another version":    append([]byte{eraSnapshotVersion - 1}, good[1:]...),
+		"a hash of server 0": bytes.Replace(good, []byte("\x01tag"), []byte("\x00tag"), 1),
+		"a holding twice":    bytes.Replace(good, second, first, 1),
 	} {
 		if _, err := Restore(w.fed.Federation, snapshot); err == nil {
 			t.Errorf("%s: restored", name)

@@ -47,7 +47,6 @@ type registry struct {
 	clients   []client // everyone who has ever enrolled
 	removals  []carriedRemoval
 	numberPool
-	remembers bool // each member's last admission; false until audits count
 
 	// The values of these maps are indexes into newsrooms and clients.
 	newsroomByKey      map[[32]byte]uint32

@@ -14,13 +14,6 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// The flags in a snapshot's version. A ledger that needs none keeps the bytes that older programs gave it.
-const (
-	hasClockState   = 0x80
-	hasUpgrade      = 0x40
-	hasWithholdings = 0x20
-)
-
 // Snapshot encodes the whole state (docs/protocol.md, "Snapshots").
 func (l *Ledger) Snapshot() []byte {
 	return coder.Append(make([]byte, 0, 64<<10+52*len(l.clients)+96*len(l.leases)), l.serialize)
@@ -36,44 +29,19 @@ func Restore(fed *federation.Federation, snapshot []byte) (*Ledger, error) {
 	return l, nil
 }
 
+// serialize begins with what an era snapshot has, version and all. The log's files have their own version.
 func (l *Ledger) serialize(c *coder.Coder) {
-	v, id := uint8(version), l.fed.ID()
-	if l.remembers {
-		v++
-	}
-	if l.clockState.inUse() {
-		v |= hasClockState
-	}
-	if l.Upgraded() {
-		v |= hasUpgrade
-	}
-	if l.anyWithholding() {
-		v |= hasWithholdings
-	}
-	coder.Number(c, &v, 1)
-	withWithholdings := v&hasWithholdings != 0
-	withClock, withUpgrade := v&hasClockState != 0, v&hasUpgrade != 0
-	v &^= hasClockState | hasUpgrade | hasWithholdings
-	if c.Reading() {
-		l.remembers = v == version+1
-	}
-	c.Fixed(id[:])
-	c.Require((v == version || l.remembers) && id == l.fed.ID())
-	c.Time(&l.now)
-	if withWithholdings {
-		l.serializeWithholdings(c)
-	}
-	if withClock {
-		l.clockState.serialize(c)
-	}
-	if withUpgrade {
-		c.Uint64(&l.upgradedFrom)
-		c.Require(l.Upgraded())
-	}
+	l.serializeEra(c)
+	l.clockState.serialize(c)
 	for n := 1; n <= federation.Size; n++ {
 		l.serializeServer(c, n)
 	}
-	coder.List(c, &l.newsrooms, federation.MaxNewsrooms, 1, func(n *Newsroom) {
+	l.serializeRounds(c)
+	l.eraChange.serialize(c, l.fed)
+}
+
+func (r *registry) serialize(c *coder.Coder) {
+	coder.List(c, &r.newsrooms, federation.MaxNewsrooms, 1, func(n *Newsroom) {
 		c.Bytes((*[]byte)(&n.Key), ed25519.PublicKeySize)
 		c.String(&n.Name, federation.MaxName)
 		coder.Number(c, &n.Quota, 4)
@@ -82,7 +50,7 @@ func (l *Ledger) serialize(c *coder.Coder) {
 		n.Cancelled.serialize(c)
 		c.Require(n.Validate() == nil)
 	})
-	coder.List(c, &l.clients, MaxEnrolled, 1, func(member *client) {
+	coder.List(c, &r.clients, MaxEnrolled, 1, func(member *client) {
 		c.Fixed(member.key[:])
 		coder.Number(c, &member.newsroom, 2)
 		coder.Number(c, &member.serial, 4)
@@ -91,22 +59,16 @@ func (l *Ledger) serialize(c *coder.Coder) {
 		if excluded && c.Reading() {
 			member.ban = federation.Excluded
 		}
-		if l.remembers {
-			c.Uint64(&member.last.Round)
-			c.Fixed(member.last.Header[:])
-		}
-		c.Require(int(member.newsroom) < len(l.newsrooms))
+		c.Uint64(&member.last.Round)
+		c.Fixed(member.last.Header[:])
+		c.Require(int(member.newsroom) < len(r.newsrooms))
 	})
-	coder.List(c, &l.removals, len(l.clients), 1, func(r *carriedRemoval) {
-		c.Uint32(&r.member)
-		c.Uint64(&r.round)
-		c.Require(int64(r.member) < int64(len(l.clients)))
+	coder.List(c, &r.removals, len(r.clients), 1, func(removal *carriedRemoval) {
+		c.Uint32(&removal.member)
+		c.Uint64(&removal.round)
+		c.Require(int64(removal.member) < int64(len(r.clients)))
 	})
-	l.numberPool.serialize(c, len(l.clients))
-	l.sizer.serialize(c)
-	l.serializeRounds(c)
-	l.eraChange.serialize(c, l.fed)
-	l.serializeEndVotes(c)
+	r.numberPool.serialize(c, len(r.clients))
 }
 
 func (l *Ledger) serializeServer(c *coder.Coder, n int) {
@@ -119,12 +81,11 @@ func (l *Ledger) serializeServer(c *coder.Coder, n int) {
 	l.removalVotes.serialize(c, n, maxPendingVotes)
 	coder.Number(c, &s.spent.keys, 1)
 	coder.Number(c, &s.spent.votes, 1)
+	coder.Number(c, &s.spent.withholdings, 1)
 	c.Bool(&s.spent.relayedForgery)
-	s.moves.serialize(c)
 }
 
 func (l *Ledger) serializeRounds(c *coder.Coder) {
-	coder.Number(c, &l.firstRound, 8)
 	coder.Number(c, &l.numClosed, 1)
 	coder.Length(c, &l.rounds, maxUnpublished+2, 1)
 	c.Require(l.firstRound < 1<<63 && len(l.rounds) != 1 &&
@@ -143,6 +104,8 @@ func (l *Ledger) serializeRounds(c *coder.Coder) {
 			serializeOptionalVerdict(c, &r.verdict)
 			c.Require(r.verdict != nil)
 			r.commitments.serialize(c, true)
+			r.openedHashes.serialize(c)
+			coder.Number(c, &r.voidVotes, 1)
 		case i < l.numClosed:
 			c.Time(&r.closedAt)
 			coder.Number(c, &r.giveUpVotes, 1)
@@ -151,11 +114,13 @@ func (l *Ledger) serializeRounds(c *coder.Coder) {
 			}
 			serializeOptionalVerdict(c, &r.agreedVerdict)
 			r.commitments.serialize(c, false)
+			r.auditHashes.serialize(c)
+			coder.Number(c, &r.voidVotes, 1)
 		default:
 			coder.Number(c, &r.closeVotes, 1)
 			coder.Number(c, &r.vouchers, 1)
 			r.admission.serialize(c)
-			for k := 0; k < federation.Size && l.Upgraded(); k++ {
+			for k := range r.namedAbsent {
 				coder.Number(c, &r.namedAbsent[k], 1)
 			}
 		}
@@ -225,9 +190,9 @@ func compareMembers(a, b receipt.SubmissionID) int {
 // reindex rebuilds what a snapshot leaves out, and reports whether every key
 // and invitation appears once.
 func (l *Ledger) reindex() bool {
-	newsrooms, clients, removed, numbers, remembers := l.newsrooms, l.clients, l.removals, l.numberPool, l.remembers
+	newsrooms, clients, removed, numbers := l.newsrooms, l.clients, l.removals, l.numberPool
 	l.registry = newRegistry()
-	l.removals, l.numberPool, l.remembers = removed, numbers, remembers
+	l.removals, l.numberPool = removed, numbers
 	for _, n := range newsrooms {
 		l.setNewsroom(n)
 	}

@@ -91,8 +91,8 @@ var statementKinds = []Statement{
 	1: Holdings{}, Close{}, VerdictVote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, NewsroomVote{},
 	9: CommitTags{}, CommitTexts{}, Move{}, Stall{}, Opened{}, VoidVote{}, Audited{},
 	19: ClockVote{},
-	20: ChangeVote{}, SuccessionSignature{}, Rejoin{}, Cancel{}, RemovalVote{}, Upgrade{}, Absent{},
-	27: Withholding{},
+	20: ChangeVote{}, SuccessionSignature{}, Rejoin{}, Cancel{}, RemovalVote{},
+	26: Absent{}, Withholding{},
 }
 
 func (Holdings) kind() uint8     { return 1 }
@@ -177,7 +177,7 @@ type Signed struct {
 	Statement Statement
 }
 
-const version = 1 // of statements, and of snapshots without admissions
+const version = 1 // of statements
 
 // Sign encodes and signs a statement. The key must be one of the federation's.
 func Sign(fed *federation.Federation, key *federation.ServerKey, e Statement) []byte {

@@ -30,7 +30,7 @@ func vectorBlocks(fed *federationtest.Federation) [][]Signed {
 	verdict := record.Verdict{Outcome: record.Overfull, Participants: 5000, Count: 3000, Unrecovered: 2990, Convicted: []uint32{2}, Sum: [32]byte{9}}
 	ballot := VerdictVote{3, published}.Ballot(fed.Federation)
 	return [][]Signed{
-		from(SealingKey{1, []byte("sealing key")}, five...),
+		from(SealingKey{1, []byte("sealing key")}, seven...),
 		from(enrol(fed.Invite(1).Enrol(secretKey(1)), fed.Invite(2).Enrol(secretKey(2))), 6),
 		slices.Concat(from(Holdings{2, append(members(1, 2, 0), contributions(1, 3, 0)...)}, five...), from(Published{0}, five...)),
 		slices.Concat(from(Close{2}, five...), from(Close{3}, five...)),
@@ -47,8 +47,6 @@ func vectorBlocks(fed *federationtest.Federation) [][]Signed {
 			from(Rejoin{[]federation.RejoinRequest{federation.NewRejoinRequest(fed.Federation, secretKey(1), federation.Ticket{})}}, 2)),
 		slices.Concat(from(Opened{3, [32]byte{4}}, 1, 2), from(VoidVote{3}, 2, 6)),
 		slices.Concat(from(Audited{4, [32]byte{5}}, five...), from(GiveUp{4}, five...), from(VoidVote{4}, 3)),
-		from(Upgrade{}, 6, 7),
-		from(Upgrade{}, 1, 2, 3),
 		from(Absent{5, 0b1000000}, 1, 2, 3),
 	}
 }
@@ -188,7 +186,7 @@ func randomStatement(w *testLedger, r *rand.Rand) Statement {
 	case 8, 9:
 		return CommitTexts{round, VerdictVote{round, verdict}.Ballot(w.fed.Federation), [32]byte{byte(id)}}
 	case 12:
-		return []Statement{Upgrade{}, Absent{round, 1 << r.IntN(7)}, Absent{round, uint8(r.IntN(128))}}[r.IntN(3)]
+		return []Statement{Absent{round, 1 << r.IntN(7)}, Absent{round, uint8(r.IntN(128))}}[r.IntN(2)]
 	case 11:
 		return RemovalVote{[32]byte(w.newsrooms[0].Key), id, w.clock.Add(time.Duration(r.IntN(60)) * time.Second)}
 	case 10:

@@ -77,7 +77,6 @@ type eraChange struct {
 
 func (h *eraChange) serialize(c *coder.Coder, fed *federation.Federation) {
 	c.Time(&h.keyQuorumAt)
-	coder.Number(c, &h.lastCapacity, 2)
 	for n := 1; n <= federation.Size; n++ {
 		h.changeVotes.serialize(c, n, maxPendingChanges)
 	}
@@ -169,36 +168,12 @@ func (l *Ledger) setSnapshotHash() {
 	}
 }
 
-// NextEraSnapshot returns the first snapshot of the next era's ledger. l must be frozen.
-// The snapshot has the newsrooms, the members, the table's size, and the moves and withholdings of the
-// servers that stay. It has no sealing key, so every seed is dealt afresh.
-func (l *Ledger) NextEraSnapshot() []byte {
-	next := &Ledger{fed: l.fed, now: l.now, firstRound: l.succession.First, sizer: l.sizer, registry: l.registry}
-	next.lastCapacity, next.upgradedFrom = l.lastCapacity, l.upgradedFrom
-	for i, s := range l.servers {
-		if i+1 != l.succession.Seat {
-			next.servers[i].moves, next.servers[i].withholdings = s.moves, s.withholdings
-		}
-	}
-	return next.Snapshot()
-}
-
-// NewEra returns the ledger before the first block of any era but the founding era.
-func NewEra(fed *federation.Federation, snapshot []byte) (*Ledger, error) {
-	if sha256.Sum256(snapshot) != fed.LastSuccession().SnapshotHash {
-		return nil, errors.New("that is not the snapshot that the succession names")
-	}
-	return Restore(fed, snapshot)
-}
-
 // readyToOpen reports whether the era should open, given that five servers have sealing keys.
 func (l *Ledger) readyToOpen(haveKeys serverSet) bool {
 	if l.keyQuorumAt.IsZero() {
 		l.keyQuorumAt = l.now
 	}
-	// Older programs did not wait at the founding.
-	return l.fed.Era() == 0 && !l.Upgraded() || haveKeys.size() == federation.Size ||
-		l.now.Sub(l.keyQuorumAt) >= max(minKeyWait, l.fed.Period)
+	return haveKeys.size() == federation.Size || l.now.Sub(l.keyQuorumAt) >= max(minKeyWait, l.fed.Period)
 }
 
 func (e SuccessionSignature) check(l *Ledger, from int) error {

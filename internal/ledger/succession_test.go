@@ -131,8 +131,8 @@ func TestAnEraEndsAndTheNextStartsFromItsSnapshot(t *testing.T) {
 		}
 
 		next := w.nextEra(key)
-		if _, err := NewEra(next.fed.Federation, New(w.fed.Federation).Snapshot()); err == nil {
-			t.Error("started from another snapshot than the succession names")
+		if _, err := NewEra(next.fed.Federation, w.Snapshot()); err == nil {
+			t.Error("started from a snapshot with rounds")
 		}
 		if _, err := Parse(next.fed.Federation, Sign(w.fed.Federation, w.fed.Key(2), SealingKey{1, []byte{2}})); err == nil {
 			t.Error("an old sealing key can be replayed")
@@ -161,6 +161,14 @@ func TestAnEraEndsAndTheNextStartsFromItsSnapshot(t *testing.T) {
 		if len(all.Rounds()) == 0 {
 			t.Error("it waits although it has seven keys")
 		}
+	}
+}
+
+func TestAnEraSnapshotWithAKeyTwice(t *testing.T) {
+	w := openedLedger(t, factored, 2)
+	w.succession, w.clients[0].key = &federation.Succession{First: 4}, w.clients[1].key
+	if _, err := NewEra(w.fed.Federation, w.NextEraSnapshot()); err == nil {
+		t.Error("an era began from it")
 	}
 }
 

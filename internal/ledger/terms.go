@@ -45,7 +45,7 @@ func (l *Ledger) nextTerms(r *round) record.Terms {
 	if r.verdict.Outcome == record.Opening {
 		t.Capacity = max(t.Capacity, l.lastCapacity)
 	}
-	if l.fitsMembers(round) {
+	if l.factored() { // room for a post from every member
 		t.Capacity = max(t.Capacity, federation.WidthForMembers(l.Clients()))
 	}
 	for i, s := range l.servers {
@@ -54,11 +54,6 @@ func (l *Ledger) nextTerms(r *round) record.Terms {
 		}
 	}
 	return t
-}
-
-// fitsMembers reports whether a round's table is sized for every member that has a number.
-func (l *Ledger) fitsMembers(round uint64) bool {
-	return l.factored() && l.Upgraded() && round >= l.upgradedFrom
 }
 
 // deadline keeps the cadence, unless that would leave the round less than a

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
 	"github.com/lanternwall/lanternwall/record"
@@ -86,28 +84,6 @@ func (e VoidVote) check(l *Ledger, from int) error {
 }
 
 func (e VoidVote) apply(l *Ledger, from int) { l.voidableRound(e.Round).voidVotes |= setOf(from) }
-
-// serializeEndVotes writes or reads the last two parts of a snapshot. Each is left out if no vote
-// would follow, so snapshots from before these votes existed are still valid.
-func (l *Ledger) serializeEndVotes(c *coder.Coder) {
-	audited := func(r *round) bool { return r.auditHashes != hashVotes{} }
-	voted := func(r *round) bool { return r.endVotes != endVotes{} || audited(r) }
-	if c.Failed() || !c.More(slices.ContainsFunc(l.rounds, voted)) {
-		return
-	}
-	for _, r := range l.rounds[:l.numDecided()] {
-		r.openedHashes.serialize(c)
-		coder.Number(c, &r.voidVotes, 1)
-	}
-	if c.More(slices.ContainsFunc(l.rounds, audited)) {
-		for _, r := range l.rounds[l.numDecided():l.numClosed] {
-			r.auditHashes.serialize(c)
-			coder.Number(c, &r.voidVotes, 1)
-		}
-		c.Require(slices.ContainsFunc(l.rounds, audited))
-	}
-	c.Require(slices.ContainsFunc(l.rounds, voted))
-}
 
 func (v *hashVotes) serialize(c *coder.Coder) {
 	for i := range v {

@@ -106,14 +106,3 @@ func TestTheLastRoundsOfAnEraCanBeConfirmedOrVoided(t *testing.T) {
 		t.Errorf("frozen is %v, with the rounds %+v", w.Frozen(), w.Rounds())
 	}
 }
-
-func TestASnapshotLeavesOutAnEmptyListOfEndVotes(t *testing.T) {
-	w := decidedLedger(t)
-	without := w.Snapshot()
-	w.submit(VoidVote{2}, 1)
-	with := w.Snapshot()
-	clear(with[len(without):])
-	if _, err := Restore(w.fed.Federation, with); err == nil || !bytes.HasPrefix(with, without) {
-		t.Errorf("a second encoding of the snapshot gave the error %v", err)
-	}
-}

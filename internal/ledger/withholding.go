@@ -73,22 +73,13 @@ func (l *Ledger) Withholdings(server int) []Withholding {
 	return slices.Clone(l.servers[server-1].withholdings)
 }
 
-func (l *Ledger) anyWithholding() bool {
-	return slices.ContainsFunc(l.servers[:], func(s serverState) bool { return len(s.withholdings) > 0 })
-}
-
-func (l *Ledger) serializeWithholdings(c *coder.Coder) {
-	for i := range l.servers {
-		s := &l.servers[i]
-		coder.Number(c, &s.spent.withholdings, 1)
-		var last Withholding
-		coder.List(c, &s.withholdings, MaxWithholdings, 1, func(p *Withholding) {
-			e := p.serialize(c).(Withholding)
-			c.Require(comparePlaces(last, e) < 0)
-			if last = e; c.Reading() {
-				*p = e
-			}
-		})
-	}
-	c.Require(l.anyWithholding())
+func (s *serverState) serializeWithholdings(c *coder.Coder) {
+	var last Withholding
+	coder.List(c, &s.withholdings, MaxWithholdings, 1, func(p *Withholding) {
+		e := p.serialize(c).(Withholding)
+		c.Require(comparePlaces(last, e) < 0)
+		if last = e; c.Reading() {
+			*p = e
+		}
+	})
 }

@@ -1,12 +1,10 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -77,15 +75,8 @@ func TestMalformedWithholdings(t *testing.T) {
 			t.Errorf("%v came back as %v, %v", e, got, err)
 		}
 	}
-	none := w.Snapshot()
-	none[0] |= hasWithholdings
 	w.servers[0].withholdings = []Withholding{{1, 1, 1, "why"}, {1, 1, 2, ""}}
-	twice, at := w.Snapshot(), 1+32+8
-	for name, snapshot := range map[string][]byte{
-		"a post twice": twice, "seven empty lists": slices.Insert(none, at, bytes.Repeat([]byte{0}, 5*federation.Size)...),
-	} {
-		if _, err := Restore(w.fed.Federation, snapshot); err == nil {
-			t.Errorf("%s: restored", name)
-		}
+	if _, err := Restore(w.fed.Federation, w.Snapshot()); err == nil {
+		t.Error("a snapshot with a post twice was restored")
 	}
 }

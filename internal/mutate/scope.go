@@ -72,6 +72,7 @@ var leftOut = map[string]string{
 	"internal/ui/browser/...":   "it writes static files, which only the demo and the drill serve",
 	"internal/ui/browsertest":   "for tests",
 	"internal/ui/sanitize":      "it escapes text, and refuses none",
+	"internal/upgrade":          "it reads the server's own disk, and snapshots whose hash five servers have signed",
 	"internal/withhold":         "it reads its owner's list, and leaves the rest to the archive",
 	"internal/ui/style":         "it takes no input",
 	"internal/ui/words":         "it takes no input",

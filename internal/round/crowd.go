@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -95,13 +93,6 @@ func (r *Round) crowdHasFallen(ctx context.Context) (bool, error) {
 	}
 	previous, err := r.awaitSummary(ctx, r.Number-1)
 	return crowd < leastCrowd(append(before, previous), minCrowd), err
-}
-
-// isOutvoted reports whether the round is audited, and three servers have voted for other verdicts. A fallen
-// crowd gets so far only under an older program's rule. That rule must then decide, or the round would be stuck.
-func (r *Round) isOutvoted(vote ledger.VerdictVote) (outvoted bool) {
-	r.Log.View(func(l *ledger.Ledger) { outvoted = l.VotesAgainst(vote) > federation.Faulty })
-	return outvoted && r.Audited()
 }
 
 // awaitSummary returns the outcome and the crowd of a round, from the ledger or else the archive.

@@ -55,9 +55,8 @@ func (r *Round) audit() error {
 	if err != nil {
 		return err
 	}
-	tooFew := ledger.VerdictVote{Round: r.Number, Verdict: record.Verdict{Outcome: record.TooFew, Participants: r.crowd()}}
-	if fallen && !r.isOutvoted(tooFew) {
-		r.Submit(tooFew)
+	if fallen {
+		r.Submit(ledger.VerdictVote{Round: r.Number, Verdict: record.Verdict{Outcome: record.TooFew, Participants: r.crowd()}})
 		return nil
 	}
 	done := r.Monitor.Auditing()

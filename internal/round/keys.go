@@ -35,8 +35,7 @@ func (h *Host) rotateKeys(ctx context.Context, keys Keyring) {
 	type attempt struct{ serial, round uint64 }
 	var submitted attempt
 	h.Until(ctx, &h.hostChanged, func() bool {
-		// Only an upgraded ledger waits for all seven keys at the founding.
-		if !h.Log.CaughtUp() || len(h.ledgerRounds()) == 0 && !h.upgraded() {
+		if !h.Log.CaughtUp() {
 			return false
 		}
 		k := h.ownKeys()

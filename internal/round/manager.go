@@ -46,7 +46,7 @@ func (mgr *Manager) run(ctx context.Context) {
 	h := mgr.h
 	var tasks task.Group
 	h.retryEachPeer(ctx, &tasks, 5*Tick, func(from int) bool { return h.catchUp(ctx, from) })
-	var erasedFloor, erasedNext, reported, nextUpgrade uint64
+	var erasedFloor, erasedNext, reported uint64
 	h.Until(ctx, &h.hostChanged, func() bool {
 		views, next, floor := h.ledgerRounds(), h.Archive.NextRound(), h.firstUnpublished()
 		if floor > erasedFloor || next > erasedNext {
@@ -78,11 +78,6 @@ func (mgr *Manager) run(ctx context.Context) {
 		if caughtUp && decided && reported < next {
 			reported = next
 			h.Submit(ledger.Published{Round: next - 1})
-		}
-		// Three must meet in one block, so it is said again after each.
-		if caughtUp && h.blocks >= nextUpgrade && !h.upgraded() {
-			nextUpgrade = h.blocks + 1
-			h.Submit(ledger.Upgrade{})
 		}
 		return false
 	})

@@ -35,6 +35,8 @@ var (
 
 // A testServer is server 1 alone, in virtual time, in a fake host with a real archive.
 type testServer struct {
+	unseconded bool // the test itself logs the server's Absent
+
 	*round.Manager
 	*roundtest.Host
 	archive   *archive.Archive
@@ -75,7 +77,7 @@ func withServerAfter(t *testing.T, name string, before, test func(*testServer)) 
 			config.Kind, config.Secret, config.Archive, config.Monitor = s, s.sealingSecret, testArchive{s.archive}, s
 			config.Scheduler = lateScheduler{config.Scheduler, &s.timersLate}
 			s.Manager = must.Get(round.New(config))
-			s.log(ledger.SealingKey{Serial: 1, Key: public}, 1, 2, 3, 4, 5)
+			s.log(ledger.SealingKey{Serial: 1, Key: public}, 1, 2, 3, 4, 5, 6, 7)
 			s.enrol(1)
 			s.enrol(2)
 			before(s)

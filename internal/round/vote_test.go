@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -35,6 +36,7 @@ func (s *testServer) awaitVote(silent func(left time.Duration) bool) (vote ledge
 		s.quiesce()
 		if !silent(time.Until(deadline)) {
 			s.log(nil)
+			s.secondAbsent()
 		}
 		s.Do(func() {
 			for _, e := range s.Submitted {
@@ -45,6 +47,22 @@ func (s *testServer) awaitVote(silent func(left time.Duration) bool) (vote ledge
 		})
 	}
 	return vote, time.Since(deadline)
+}
+
+// secondAbsent logs the server's Absent, if it has submitted one, with those of two peers that have seen the same.
+func (s *testServer) secondAbsent() {
+	var absent ledger.Statement
+	s.Do(func() {
+		for _, e := range s.Submitted {
+			if _, is := e.(ledger.Absent); is {
+				absent = e
+			}
+		}
+	})
+	if absent != nil && !s.unseconded {
+		s.BlockApplied(s.Apply(absent, 1, 2, 3))
+		synctest.Wait()
+	}
 }
 
 // silence returns a silence of the log, between two times before the deadline.
@@ -269,13 +287,13 @@ func TestAServerNamesAPeerAsAbsentOnlyAfterWaitingForIt(t *testing.T) {
 		"it has missed forwards":   {first: -period / 4, lossy: 1, named: true, within: period / 10},
 	} {
 		withServer(t, name, func(s *testServer) {
-			s.log(ledger.Upgrade{}, five...)
 			s.HandleForward(2, s.forward(newSubmission(1, 'a')))
 			s.vouch(true, true, five...)
 			s.Lossy.Store(c.lossy)
 			for toTheEnd, at := range map[bool]time.Duration{false: c.first, true: c.last} {
 				time.AfterFunc(time.Until(s.round.Terms.Deadline)+at, func() { s.Feeds[7] <- &wire.Vouch{ToTheEnd: toTheEnd, Able: true} })
 			}
+			s.unseconded = true
 			absent, named := ledger.Absent{Round: number, Servers: 1 << 6}, false
 			got, late := s.awaitVote(func(left time.Duration) bool {
 				if !named && s.hasSubmitted(absent) {
@@ -299,10 +317,10 @@ func TestASlowClockAndAPauseGetNobodyNamedAsAbsent(t *testing.T) {
 	defer func(usual *federationtest.Federation) { fed = usual }(fed)
 	fed = federationtest.New(federationtest.Options{Seed: "stand", Tables: federation.Whole, Period: federation.LeastPeriod})
 	withServer(t, "", func(s *testServer) {
-		s.log(ledger.Upgrade{}, five...)
 		s.HandleForward(2, s.forward(newSubmission(1, 'a')))
 		s.vouch(true, true, five...)
 		time.AfterFunc(time.Until(s.round.Terms.Deadline)+time.Second, func() { s.vouch(true, true, 7) })
+		s.unseconded = true
 		got, _ := s.awaitVote(silence(4*time.Second, 0))
 		if got != closeVote || s.hasSubmitted(ledger.Absent{Round: number, Servers: 1 << 6}) {
 			s.T.Errorf("it has named the seventh, or voted %#v", got)
@@ -313,10 +331,10 @@ func TestASlowClockAndAPauseGetNobodyNamedAsAbsent(t *testing.T) {
 // The peer has the forward at its second try, but may have voted without it.
 func TestAForwardThatIsMadeGoodAfterTheDeadlineStaysLost(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
-		s.log(ledger.Upgrade{}, five...)
 		s.HandleForward(2, s.forward(newSubmission(1, 'a')))
 		s.vouch(true, true, five...)
 		s.Lossy.Store(1)
+		s.unseconded = true
 		absent := ledger.Absent{Round: number, Servers: 1 << 6}
 		s.Feeds[7] <- &wire.Vouch{Able: true}
 		time.AfterFunc(time.Until(s.round.Terms.Deadline)+time.Second, func() {

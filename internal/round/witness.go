@@ -81,32 +81,8 @@ func (r *Round) SubmitAudit(result []byte) (err error) {
 		}
 	}
 	r.auditResult, r.auditResultHash = result, sha256.Sum256(result)
-	statement := ledger.Audited{Round: r.Number, Hash: r.auditResultHash}
-	counted := r.countsAudits()
-	r.Submit(statement)
-	if !counted {
-		r.Spawn(func() { r.repeatAudit(statement) })
-	}
+	r.Submit(ledger.Audited{Round: r.Number, Hash: r.auditResultHash})
 	return nil
-}
-
-// repeatAudit submits a federation's first Audited again after each block, until three meet in one.
-func (r *Round) repeatAudit(statement ledger.Audited) {
-	for counted := false; !counted; r.Submit(statement) {
-		last := r.blocks
-		err := r.Until(r.Unaudited, &r.hostChanged, func() bool {
-			counted = r.countsAudits()
-			return counted || r.blocks != last
-		})
-		if err != nil {
-			return
-		}
-	}
-}
-
-func (h *Host) countsAudits() (counts bool) {
-	h.Log.View(func(l *ledger.Ledger) { counts = l.CountsAudits() })
-	return counts
 }
 
 // AwaitAudit returns the result that five servers have submitted: from this server's audit, from

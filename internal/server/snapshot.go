@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/upgrade"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -42,10 +43,16 @@ func (e *eraSnapshots) save(ctx context.Context, era int, snapshot []byte) error
 // load returns this era's first ledger from the disk, or nil if there is no valid snapshot.
 func (e *eraSnapshots) load() *ledger.Ledger {
 	saved, _ := os.ReadFile(e.data.EraSnapshotPath(e.fed.Era())) // unreadable is as good as absent
-	if first, err := ledger.NewEra(e.fed, saved); err == nil {
-		return first
+	return e.firstLedger(saved)
+}
+
+// firstLedger returns nil unless the snapshot is the one that the succession names.
+func (e *eraSnapshots) firstLedger(snapshot []byte) *ledger.Ledger {
+	if sha256.Sum256(snapshot) != e.fed.LastSuccession().SnapshotHash {
+		return nil
 	}
-	return nil
+	first, _ := ledger.NewEra(e.fed, upgrade.EraSnapshot(e.fed, snapshot))
+	return first
 }
 
 // fetchFromAny asks every peer for this era's snapshot until ctx ends. It saves the first
@@ -80,8 +87,7 @@ func (e *eraSnapshots) fetch(ctx context.Context, from int, budget *rate.Limiter
 	}
 	snapshot := bytes.NewBuffer(make([]byte, 0, size))
 	e.download(ctx, from, budget, snapshot, size)
-	first, _ := ledger.NewEra(e.fed, snapshot.Bytes()) // nil if the second copy is invalid
-	return first, snapshot.Bytes()
+	return e.firstLedger(snapshot.Bytes()), snapshot.Bytes()
 }
 
 // download copies at most limit bytes of a peer's snapshot, and returns how many it copied.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
@@ -17,11 +18,28 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
+// frozenLedger returns a ledger whose era has had its last round.
+func frozenLedger(fed *federationtest.Federation) *ledger.Ledger {
+	l, now := ledger.New(fed.Federation), time.Now()
+	change := federation.Change{Period: 2 * fed.Period, MinCrowd: fed.MinCrowd}
+	for _, e := range []ledger.Statement{
+		ledger.SealingKey{Serial: 1, Key: []byte("key")}, ledger.ChangeVote{Change: change, Expires: now.Add(time.Hour)},
+		ledger.Stall{Round: 2}, ledger.Stall{Round: 3},
+	} {
+		var block []ledger.Signed
+		for n := 1; n <= federation.Size; n++ {
+			block = append(block, ledger.Signed{From: n, Statement: e})
+		}
+		l.Apply(now, block)
+	}
+	return l
+}
+
 // newcomer returns the snapshots of server 1 of a later era, whose peers all answer a request
 // for the snapshot with send. The true snapshot is returned too.
 func newcomer(t *testing.T, send func(conn wire.Conn, snapshot []byte) error) (*eraSnapshots, []byte) {
 	founded := federationtest.New(federationtest.Options{})
-	snapshot := ledger.New(founded.Federation).Snapshot()
+	snapshot := frozenLedger(founded).NextEraSnapshot()
 	succession := federation.Succession{First: 10, SnapshotHash: sha256.Sum256(snapshot),
 		Change: federation.Change{Period: 2 * founded.Period, MinCrowd: founded.MinCrowd}}
 	for n := 1; n <= federation.Quorum; n++ {
@@ -68,6 +86,16 @@ func TestAFalseEraSnapshotIsNotHeld(t *testing.T) {
 		if grown.Load() > junkSize/3 || asked.Load() != trueCopies+1 {
 			t.Errorf("%s: the server grew by %d MB, and asked %d times", name, grown.Load()>>20, asked.Load())
 		}
+	}
+}
+
+func TestOnlyTheEraSnapshotThatTheSuccessionNamesIsTaken(t *testing.T) {
+	s, snapshot := newcomer(t, nil)
+	if s.firstLedger(snapshot) == nil {
+		t.Error("the true one was refused")
+	}
+	if snapshot[len(snapshot)-1]++; s.firstLedger(snapshot) != nil {
+		t.Error("another was taken")
 	}
 }
 

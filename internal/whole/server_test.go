@@ -72,7 +72,7 @@ func newTestServer(t *testing.T) *testServer {
 func (s *testServer) start() (stop func()) {
 	s.Kind, s.Ledger = New(s.Fed.Federation, 0), ledger.New(s.Fed.Federation)
 	_, public := submission.GenerateSealingKey()
-	s.Apply(ledger.SealingKey{Serial: 1, Key: public}, five...)
+	s.Apply(ledger.SealingKey{Serial: 1, Key: public}, 1, 2, 3, 4, 5, 6, 7)
 	for client := uint32(1); client <= 3; client++ {
 		s.Apply(s.Enrolment(client), 1)
 	}

@@ -93,8 +93,8 @@ func VoteForChange(ctx context.Context, home string, req ChangeRequest) (string,
 		return "", err
 	}
 	fed := v.config.Federation
-	if v.status.EraFingerprint != fed.EraFingerprint() {
-		return "", errors.New("the server is in another era than its federation.toml: vote again in a minute, and if this lasts, replace that file with the one that the server publishes")
+	if err := v.checkEra(); err != nil {
+		return "", err
 	}
 	change, err := req.change(fed)
 	if err != nil {
@@ -108,6 +108,13 @@ func VoteForChange(ctx context.Context, home string, req ChangeRequest) (string,
 	}
 	vote, wanted := ledger.ChangeVote{Change: change, Expires: v.expiry()}, health.StatusOf(change)
 	return v.cast(ctx, vote, func(s *health.Status) (string, bool) { return changeProgress(s, wanted) })
+}
+
+func (v voter) checkEra() error {
+	if v.status.EraFingerprint != v.config.Federation.EraFingerprint() {
+		return errors.New("the server is in another era than its federation.toml: vote again in a minute, and if this lasts, replace that file with the one that the server publishes")
+	}
+	return nil
 }
 
 // changeProgress is the [progressFunc] of a vote for a change.

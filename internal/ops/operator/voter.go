@@ -78,13 +78,17 @@ type progressFunc func(*health.Status) (sentence string, done bool)
 // cast submits a vote, unless progress is done already. It waits until progress is done, and
 // returns its sentence.
 func (v voter) cast(ctx context.Context, vote ledger.Statement, progress progressFunc) (string, error) {
+	_, isChange := vote.(ledger.ChangeVote)
+	return v.send(ctx, ledger.Sign(v.config.Federation, v.config.Key, vote), isChange, progress)
+}
+
+// send is cast for a vote that is signed. If that is for a change, the status of the next era no longer shows it.
+func (v voter) send(ctx context.Context, signed []byte, isChange bool, progress progressFunc) (string, error) {
 	if _, done := progress(v.status); !done {
-		signed := ledger.Sign(v.config.Federation, v.config.Key, vote)
 		if _, err := v.private.call(ctx, http.MethodPost, "/motion", signed); err != nil {
 			return "", err
 		}
 	}
-	_, isChange := vote.(ledger.ChangeVote) // the status of the next era no longer shows a change
 	var err error
 	for deadline := time.Now().Add(voteTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		var status *health.Status

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/server/keyring"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/upgrade"
 )
 
 // The contents of a data folder, besides [homedir.EraFile] and the era snapshots.
@@ -59,6 +60,9 @@ func Open(path string, fed *federation.Federation, self int, logger *slog.Logger
 		return nil, fmt.Errorf("cannot lock the data folder (%w): check the disk and its permissions", err)
 	}
 	if err = d.checkOwner(fed); err == nil {
+		err = d.takeOver(fed)
+	}
+	if err == nil {
 		err = d.enterEra(fed)
 	}
 	if err != nil {
@@ -66,6 +70,15 @@ func Open(path string, fed *federation.Federation, self int, logger *slog.Logger
 		return nil, err
 	}
 	return d, nil
+}
+
+// takeOver clears the folder of an older program's log, or returns [upgrade.ErrUnprepared].
+func (d *Dir) takeOver(fed *federation.Federation) error {
+	err := upgrade.TakeOver(d.path, fed)
+	if err != nil && err != upgrade.ErrUnprepared {
+		return d.Unusable(err)
+	}
+	return err
 }
 
 // Close unlocks the folder.
@@ -92,7 +105,7 @@ func (d *Dir) checkOwner(fed *federation.Federation) error {
 	switch {
 	case bytes.Equal(have, want):
 		return nil
-	case errors.Is(err, fs.ErrNotExist) || bytes.Equal(have, line): // older programs wrote it once
+	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return d.Unusable(err)
 	case ownerLine.Match(have) && !bytes.Contains(have, line):

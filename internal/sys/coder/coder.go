@@ -76,15 +76,6 @@ func Parse(b []byte, serialize func(*Coder)) bool {
 // Reading reports whether c reads, rather than writes.
 func (c *Coder) Reading() bool { return c.r != nil }
 
-// More reports whether an optional last part follows. A writer says so with present. A
-// reader, whose limit must be the input's length, finds out by whether any input is left.
-func (c *Coder) More(present bool) bool {
-	if c.Reading() {
-		return c.left > 0
-	}
-	return present
-}
-
 // Failed reports whether there has been an error.
 func (c *Coder) Failed() bool { return c.err != nil }
 

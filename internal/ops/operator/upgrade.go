@@ -1,0 +1,50 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/upgrade"
+)
+
+// VoteToUpgrade has the older program that runs from home vote to end its era, and stop there.
+// It waits until the log has the vote, and returns a sentence on where the upgrade stands.
+func VoteToUpgrade(ctx context.Context, home string) (string, error) {
+	v, err := findReadyVoter(ctx, home)
+	if err != nil {
+		return "", err
+	}
+	fed, data := v.config.Federation, v.config.Path(homedir.DataDir)
+	if needed, err := upgrade.Needed(data); err != nil {
+		return "", fmt.Errorf("cannot read the server's log (%w): run this as the server's user", err)
+	} else if !needed {
+		return "Nothing to do: this server's data need no upgrade.", nil
+	}
+	change := upgrade.Change(fed)
+	wanted := health.StatusOf(change)
+	if v.status.LedgerTime.IsZero() {
+		return "", errors.New("the server's program is older than commit cd2b45a: upgrade to that first, as the changelog says")
+	}
+	if slices.ContainsFunc(v.status.Changes, func(c health.ChangeStatus) bool { return c.FirstRound != 0 && c.ID != wanted.ID }) {
+		return "", errors.New("another change has carried: run this again once `lanternwall status` shows the next era")
+	}
+	if err := cmp.Or(v.checkEra(), fed.Allows(change)); err != nil {
+		return "", err
+	}
+	if err := upgrade.Fence(data); err != nil {
+		return "", fmt.Errorf("cannot write to the data folder (%w): run this as the server's user, and check the disk", err)
+	}
+	signed := upgrade.Vote(fed, v.status.Server, v.config.Key, v.expiry())
+	sentence, err := v.send(ctx, signed, true, func(s *health.Status) (string, bool) { return changeProgress(s, wanted) })
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%s\nOnce %d have voted, the old program publishes two more rounds, and exits with an error about may-begin.new. "+
+		"Start this program then, unless a service manager does.", sentence, federation.Quorum), nil
+}

@@ -1,0 +1,124 @@
+package upgrade
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/spool"
+)
+
+// What the old program has in a data folder.
+const (
+	logDir       = "log"
+	firstSegment = "0000000000000000.log"
+	logFormat    = 1 // the first byte of a segment's first record
+
+	// fenceDir has the name through which the old program writes its permit, as its first act in a new era.
+	// With a folder there it exits, before it has erased or signed anything.
+	fenceDir = "may-begin.new"
+)
+
+// ErrUnprepared means that the old program's era has not ended, as far as this server knows.
+var ErrUnprepared = errors.New("this server's data are from an older program, whose era has not ended, and nothing has been changed: " +
+	`run that program again, and follow "Upgrading" in the changelog; if the others have upgraded, this server will follow by itself`)
+
+// Fence keeps the old program from beginning another era with this data folder. It may be running meanwhile.
+func Fence(data string) error { return durable.MkdirAll(filepath.Join(data, fenceDir)) }
+
+// Needed reports whether the log in a data folder is the old program's.
+func Needed(data string) (bool, error) {
+	old, _, err := readLog(data)
+	return len(old) > 0, err
+}
+
+// TakeOver erases the old program's log from a locked data folder, and takes down the fence. It returns
+// [ErrUnprepared], and changes nothing, if that log has blocks of an era that fed does not show to have ended.
+// The rest of the folder is then as after any change of era. A crash leaves the work to be done again.
+func TakeOver(data string, fed *federation.Federation) error {
+	old, hasNew, err := readLog(data)
+	if err != nil {
+		return err
+	}
+	log, fence := filepath.Join(data, logDir), filepath.Join(data, fenceDir)
+	ended := len(old) > 0
+	for _, s := range old {
+		era := slices.IndexFunc(fed.Eras(), s.isOf)
+		if era < 0 || era == fed.Era() && s.hasBlocks {
+			return ErrUnprepared
+		}
+		ended = ended && era < fed.Era()
+	}
+	// The fence shows that the key has signed nothing in the new era. A server without it catches up first.
+	if ended && !hasNew && !homedir.Missing(fence) && !order.HasLostVotes(log) {
+		if err := durable.WriteTail(filepath.Join(data, homedir.PermitFile), 0, nil); err != nil {
+			return err
+		}
+	}
+	if hasNew { // an old backup was unpacked over the folder
+		for _, s := range old {
+			err = errors.Join(err, durable.Remove(s.path))
+		}
+	} else if len(old) > 0 {
+		err = errors.Join(order.Erase(log), durable.MkdirAll(log))
+	}
+	if err != nil {
+		return err
+	}
+	return durable.Remove(fence)
+}
+
+// A segment is one file of the old program's log.
+type segment struct {
+	path      string
+	start     []byte // of its snapshot, with the chain's name
+	hasBlocks bool   // in it, or before it
+}
+
+func (s segment) isOf(era *federation.Federation) bool {
+	id := era.EraID()
+	chain := sha256.Sum256(append([]byte("lanternwall/v1 order"), id[:]...))
+	return bytes.Contains(s.start, base64.RawURLEncoding.AppendEncode(nil, chain[:]))
+}
+
+// readLog returns the old program's intact segments, and whether there are intact ones of another format too.
+// Damaged ones are left to the log, which reports them.
+func readLog(data string) (old []segment, hasNew bool, err error) {
+	files, err := os.ReadDir(filepath.Join(data, logDir))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, false, err
+	}
+	for _, f := range files {
+		if !strings.HasSuffix(f.Name(), ".log") {
+			continue
+		}
+		r, err := spool.NewReader(filepath.Join(data, logDir, f.Name()))
+		if err != nil {
+			return nil, false, err
+		}
+		defer r.Close()
+		snapshot, intact := spool.Plain.Section(r, 0)
+		if !intact {
+			continue
+		}
+		start := make([]byte, 128)
+		if snapshot.Read(start); start[0] != logFormat {
+			hasNew = true
+			continue
+		}
+		r.Skip() // the snapshot
+		r.Skip() // its commit
+		old = append(old, segment{r.Name(), start, f.Name() != firstSegment || r.Offset < r.Size})
+	}
+	return old, hasNew, nil
+}

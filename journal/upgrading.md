@@ -1,0 +1,82 @@
+# Upgrading between eras
+
+**Result.** A federation of cd2b45a upgrades by one command for each operator, `vote upgrade`. The old program ends its own era, and a fence keeps it out of
+the next. The new program begins that era from the era snapshot. It replays no old block and finishes no old round, so the ledger's rules for rounds can be rewritten freely.
+[`internal/upgrade`](../internal/upgrade/doc.go) is all that knows the old bytes. [The changelog](../CHANGELOG.md#upgrading) has the procedure.
+
+## The problem
+
+Until cd2b45a, an upgraded server replayed the old program's blocks. So each new rule had to begin at a block that the old program could not have written.
+That took the statement Upgrade, a dozen gates, and flags in the snapshot. It caused bugs 80, 97, 121, 223 and 260. It could not survive a rewrite of the rounds.
+
+cd2b45a cannot be changed. It can end an era, but it begins the next within milliseconds, and refuses a change that changes nothing.
+
+## The options
+
+Only the last was built. The others were judged from the code.
+
+| Option | Why not |
+| --- | --- |
+| Keep the gates | Every old rule stays for good, and the new program must finish old rounds. |
+| Stop all seven, and convert each ledger offline | A snapshot is up to 199 blocks old, so the old rules must replay the rest. The seven stop at different heights, and must then agree without a log. Two rounds are always open, with saved posts, and one may have its tags out. |
+| Vote for a change, and stop each server by hand or by a watcher | A race of milliseconds, which five of seven must not lose. |
+| Change to a period of an hour, and stop at leisure | That era opens with two records under the old rules, and takes enrolments. Ending it needs a second succession, made without a log. |
+| Ship a bridge release that can stop at an era's end | Clean, but it is a second upgrade for all seven, and a program to keep. |
+| **Fence the old program out of the next era** | Chosen. It rests on one detail of a program that can no longer change, and a test runs that program. |
+
+## The fence
+
+In a new era, cd2b45a first saves the succession in `federation.toml`. It then writes `data/may-begin`, through the name `may-begin.new`, and only then erases its old log.
+If that name is a folder, the write fails and the program exits. It does so again at each start.
+
+A fence at `era.toml.new` would have let the old program erase its own log. But with a home that could not take the succession, nothing would then be left of it.
+
+`vote upgrade` puts up the fence before it casts the vote. Five voters include three honest ones. The other four cannot commit a block, so the old program never runs the new era.
+
+The change is the minimum crowd plus one. A period that is a millisecond longer would have done too, but would move every deadline off the clock's half minutes.
+
+## Why nothing is lost or doubled
+
+- **No second history.** The next era is the one that five signed in the old log. It keeps its ID, so `progress`, heads and the rules for a lost log apply to it as ever.
+- **If operators bypass the command,** five old servers may run the new era. Publishing there leaves blocks with three honest servers. The new program refuses their folders, and the other four are too few.
+- **No round is opened twice.** Five sign only with every round of the era on disk. The new program knows no old round but by its record.
+- **Saved posts.** The last two rounds run as usual. Clients settle them from the records, with either program.
+- **Only a fenced server gets the permit** to begin the log. One that was away counts as having lost its log, and follows three that have not.
+- **No way back.** The log's files have format 2, which cd2b45a refuses.
+
+## What it costs
+
+- A fenced server exits, and no longer hands out the succession. So a server that missed the era's last block stays frozen until its operator starts the new program. In the test's runs none did.
+- If one or two servers are fenced and another change carries, they drop out until the upgrade. Each can go back: delete `data/log` and the fence, and start the old program.
+- The era snapshot's hash is in the succession. So its old bytes stay on disk for that era, and are converted at each reading.
+- The era snapshot now has a layout of its own, with nothing about rounds. Whoever changes it must change `upgrade.EraSnapshot`, and the stored fixtures will say so.
+
+## Deleted
+
+Commit cd2b45a has all of these.
+
+| Rule | Its tests |
+| --- | --- |
+| Upgrade, its gates, and `FitsMembers` | `TestAnOlderProgramsBlocksKeepTheirRules`, `TestAnUpgradeBeforeTheOpeningCoversTheFirstRound`, `TestTheNextEraIsUpgradedToo`, `TestTheUpgradeIsSubmittedAfterEachBlockUntilItCounts`, `TestNoKeyIsSubmittedBeforeTheFoundingWouldWait`, `TestAnOlderProgramsSnapshotMayLackAnAdmission` |
+| `CountsAudits`, `remembers`, `repeatAudit` | `TestStatementsPlantedBeforeAnUpgradeDoNotSplitTheLedger`, `TestOnlyThreeAuditsInOneBlockBeginTheCount`, `TestTheFirstAuditIsSubmittedAfterEachBlockUntilItCounts`, `TestTheFirstAuditedRoundsAdmissionsAreRemembered`, `TestPlantedStatementsChangeNoAdmissionInAnOlderLog`, `TestAnOlderLogReplaysToTheSameState` |
+| `isOutvoted`, `VotesAgainst` | `TestAnUpgradeDoesNotSplitTheVotesOnAThinRound`, `TestVotesAgainstAVerdict` |
+| Replacing a ClockVote | `TestClockVotesPlantedBeforeAnUpgradeLeaveNoLastingTrace`, half of `TestOnlyALaterClockVoteReplacesAPendingOne` |
+| A snapshot's flags and optional parts | `TestASnapshotsUpgradeNamesARound`, `TestASnapshotHasNoEmptyClockState`, `TestASnapshotLeavesOutAnEmptyListOfAudits`, `TestASnapshotLeavesOutAnEmptyListOfEndVotes` |
+| An `owner` file with one line. cd2b45a has rewritten each | |
+
+**A surprise.** Most tests of a server's vote to close never logged Upgrade. So they ran under rules that no federation had, in which Absent counted for nothing.
+Without the gate, 21 cases never voted, because their log never took the server's Absent. It now does. Their limits are unchanged.
+
+## Kept
+
+- `Addresses.OrderAddress`. It is under the signature of every stored card, and a field of a public package.
+- Lists of withheld posts without the closing line. cd2b45a does not rewrite them, and operators may write them by hand.
+- The ignored settings `order` and `slow_log`. `server.toml` is the operator's, and cd2b45a accepted them.
+- `fallbackVersion`, which is how an old client learns that it must upgrade.
+
+## Tests
+
+`TestAFederationOfTheLastReleaseUpgrades` builds cd2b45a from git, and follows the procedure with real servers and clients. One server is away, and one is given the new program too soon.
+It took 26 s on four cores, beside the two builds. The other tests in that package read era snapshots, a vote and a log that cd2b45a made.
+
+Not run: a lying server during the upgrade, an upgrade under load, and systemd's restart.
