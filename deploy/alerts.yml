@@ -18,6 +18,14 @@ groups:
           summary: "The server cannot write to its disk."
           action: "Make room. It acknowledges nothing until then, and recovers by itself."
 
+      - alert: LanternwallWaiting
+        expr: lanternwall_waiting == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The server signs nothing until other servers come back, or you give the word."
+          action: "Run lanternwall status, which names them, and call their operators. To go on without them, look up the newest round at a mirror, and run lanternwall resume with its number."
+
       - alert: LanternwallNotServing
         expr: avg_over_time(lanternwall_state{state="serving"}[10m]) < 0.5
         labels: {severity: page}

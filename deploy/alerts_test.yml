@@ -30,6 +30,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'lanternwall_waiting{job="lanternwall",instance="a"}', values: 0 1 0 0 1x10}
+    alert_rule_test:
+      - {alertname: LanternwallWaiting, eval_time: 1m}
+      - {alertname: LanternwallWaiting, eval_time: 4m}
+      - alertname: LanternwallWaiting
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: "lanternwall", instance: "a", severity: "page"}
+            exp_annotations:
+              summary: "The server signs nothing until other servers come back, or you give the word."
+              action: "Run lanternwall status, which names them, and call their operators. To go on without them, look up the newest round at a mirror, and run lanternwall resume with its number."
+
+  - interval: 1m
+    input_series:
       - {series: 'lanternwall_state{job="lanternwall",instance="a",state="serving"}', values: 1x9 0 0 1x9 0x10}
     alert_rule_test:
       - {alertname: LanternwallNotServing, eval_time: 15m}

@@ -1,6 +1,6 @@
 # Servers with empty or old disks signed a second bulletin
 
-Mended, except for one case that cannot be told from a power cut.
+Mended. The cases that this left open are closed by [bug 300](bug-300-start-by-timer.md), as far as any rule can.
 
 ## How it showed
 

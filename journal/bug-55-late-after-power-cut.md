@@ -1,6 +1,6 @@
 # After a power cut with one server silent, the others are two periods late
 
-Open. No rule can mend it without allowing a second history that the present rule prevents.
+A limit. No rule can mend it without allowing a second history. Since [bug 300](bug-300-start-by-timer.md) the wait ends only with the missing server, or the operators' word.
 
 ## How it showed
 

@@ -14,7 +14,7 @@ import (
 func main() {
 	root := cli.Root("To see it work on this machine, run: lanternwall demo", mirrorCommand())
 	cli.Group(root, "For operators and newsrooms:", initCommand(), ceremonyCommand(), federationCommand(),
-		serve.Command(), statusCommand(), voteCommand(), withholdCommand(), newsroomCommand())
+		serve.Command(), statusCommand(), resumeCommand(), voteCommand(), withholdCommand(), newsroomCommand())
 	cli.Group(root, "To try it:", demoCommand())
 	cli.Main(root)
 }

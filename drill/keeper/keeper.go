@@ -78,6 +78,7 @@ func Run(ctx context.Context, r *run.Run, n int, program, log string, recorder *
 	for _, replacement := range r.Workload.Replacements {
 		go k.vote(ctx, timeline, replacement)
 	}
+	sampling.Go(func() { k.giveWord(ctx, timeline) })
 	return k.keep(ctx, timeline)
 }
 

@@ -123,6 +123,13 @@ func (t *Timeline) Start() (start time.Time, round uint64, known bool) {
 	return t.start, t.first, true
 }
 
+// NextRound returns the first round that has not been read.
+func (t *Timeline) NextRound() uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.next
+}
+
 // Last returns the run's last round, if that is known.
 func (t *Timeline) Last() (round uint64, known bool) {
 	if !isClosed(t.Ended) {

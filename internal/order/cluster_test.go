@@ -113,20 +113,22 @@ type node struct {
 
 // A cluster is seven real engines on loopback, with a relay on every link.
 type cluster struct {
-	t          testing.TB
-	configs    [servers]Config
-	addresses  [servers]string          // where each listens
-	routes     [servers][servers]string // where each dials each: a relay
-	nodes      [servers]atomic.Pointer[node]
-	cut        [servers]atomic.Bool // its relays and its Config.Request drop everything
-	unlinked   atomic.Bool          // all relays drop everything, and Config.Request works
-	roundTrip  time.Duration
-	padding    int                                                             // of each snapshot
-	lie        atomic.Pointer[func(peer int, r request, honest []byte) []byte] // alters replies; a nil result is no reply
-	digests    sync.Map
-	relayed    atomic.Int64 // bytes
-	lies       atomic.Int64 // that were caught
-	statements atomic.Int64
+	t         testing.TB
+	configs   [servers]Config
+	addresses [servers]string          // where each listens
+	routes    [servers][servers]string // where each dials each: a relay
+	nodes     [servers]atomic.Pointer[node]
+	cut       [servers]atomic.Bool // its relays and its Config.Request drop everything
+	unlinked  atomic.Bool          // all relays drop everything, and Config.Request works
+	// noOperators leaves it to the test to give the word. Otherwise a server that waits for one that is stopped gets it.
+	noOperators atomic.Bool
+	roundTrip   time.Duration
+	padding     int                                                             // of each snapshot
+	lie         atomic.Pointer[func(peer int, r request, honest []byte) []byte] // alters replies; a nil result is no reply
+	digests     sync.Map
+	relayed     atomic.Int64 // bytes
+	lies        atomic.Int64 // that were caught
+	statements  atomic.Int64
 }
 
 var all = []int{1, 2, 3, 4, 5, 6, 7}
@@ -310,6 +312,13 @@ func (c *cluster) start(servers ...int) {
 				c.t.Errorf("server %d: %v", s, err)
 			}
 		})
+		wg.Go(func() {
+			for wait.Sleep(ctx, pollInterval) {
+				if !c.noOperators.Load() && slices.ContainsFunc(all, func(s int) bool { return c.node(s) == nil }) {
+					log.Resume(HeldForMissing)
+				}
+			}
+		})
 		c.nodes[s-1].Store(&node{log, app, func() { cancel(); wg.Wait() }})
 	}
 }
@@ -395,6 +404,15 @@ func startedCluster(t testing.TB, servers ...int) *cluster {
 	c.start(servers...)
 	c.commit(servers...)
 	return c
+}
+
+// resume gives each server its operator's word, as soon as it asks for that.
+func (c *cluster) resume(servers ...int) {
+	c.t.Helper()
+	for _, s := range servers {
+		n := c.node(s)
+		c.await(fmt.Sprintf("server %d to ask for its operator's word", s), func() bool { return n.Resume(n.Status().Hold) == nil })
+	}
 }
 
 // freeze cuts every link, and returns the height at which the servers then rest.

@@ -5,9 +5,7 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
 
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
@@ -109,6 +107,8 @@ func TestTheLogComesBackFromOneDisk(t *testing.T) {
 		c.wipe(s)
 	}
 	c.start(all...)
+	c.commit(all[:6]...)
+	c.resume(7) // only server 1 remembers its last block
 	c.commit(all...)
 }
 
@@ -125,11 +125,10 @@ func TestAnOldHolderReleasesNoMarkedServer(t *testing.T) {
 }
 
 // Servers 1 and 2 were away. The other five went on, and have lost their disks and their marks. All seven
-// then hold the same bytes as if none had been away, and there the log must come back from two disks.
+// then hold the same bytes as if none had been away. Only their operators can tell. A restart must not end the wait.
 func TestFiveHomesFromBackupsFollowNoOldLog(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	knownbug.Mark(t, "five-homes-lost")
 	c, restored := markedCluster(t, 0), without(all, 1, 2)
 	c.stop(1, 2)
 	for range 4 {
@@ -141,9 +140,12 @@ func TestFiveHomesFromBackupsFollowNoOldLog(t *testing.T) {
 		os.Remove(c.configs[s-1].Mark)
 	}
 	c.start(all...)
-	for began := time.Now(); time.Since(began) < testTimeout; time.Sleep(pollInterval) {
-		if slices.ContainsFunc(restored, func(s int) bool { return c.node(s).currentEngine() != nil }) {
-			t.Fatal("a restored server signs, on a log that lacks decided blocks")
+	for range 2 {
+		for _, s := range restored {
+			c.await("the old log", func() bool { return c.node(s).Status().Height > 0 && c.node(s).Status().Hold == HeldForSound })
 		}
+		c.wantNoVote(restored...)
+		c.stop(restored...)
+		c.start(restored...)
 	}
 }

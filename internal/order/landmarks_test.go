@@ -101,6 +101,9 @@ func TestNoSnapshotOfASecondHistoryIsTaken(t *testing.T) {
 			before := filesOf(l)
 			stopped, height := catchUpFrom(l, others, all[:5], nil), l.chain.head().height
 			if test.forkAt > own {
+				for l.Resume(HeldForTrails) == nil {
+					stopped, height = catchUpFrom(l, others, all[:5], nil), l.chain.head().height
+				}
 				if stopped != nil || height != test.ahead {
 					t.Errorf("a server that only lags is at block %d: %v", height, stopped)
 				}

@@ -6,7 +6,7 @@
 // surrounds them is ours, because the stock node cannot recover unaided: the mempool (pool.go), the
 // links between servers (network.go), the committed blocks (chain.go), the files (disk.go), the record
 // of our votes (wal.go, resume.go), catching up (catchup.go, landmarks.go, trail.go,
-// endorsements.go), and when a server that starts may sign (start.go, progress.go).
+// endorsements.go), and when a server that starts may sign (start.go, progress.go, word.go).
 //
 // The terms here are CometBFT's. A server is a validator, and a statement is a transaction. A
 // height is a block's number. A round is one attempt to decide one height, with a proposal,
@@ -25,6 +25,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/config"
@@ -96,11 +97,10 @@ type Config struct {
 	// Mark, if set, is a file in which the Log keeps the height that it has saved, and the step at
 	// which it last signed. It should be where a loss or an old copy of Dir does not reach.
 	Mark string
-	// Patience is how long servers that have all just started wait for missing ones. A server that
-	// has lost votes gives the others twice as long to decide without it.
+	// Patience is how long a server that has lost votes gives the others to decide without it.
 	Patience time.Duration
-	// Warm says that this process has just come from the log before this one, and so need not wait
-	// for missing servers.
+	// Warm says that this process took part in an earlier log. So it has forgotten no vote in this one,
+	// and need not wait for missing servers.
 	Warm bool
 	// Behind, if set, reports whether there is proof that the log has gone further than the App has.
 	// The Log then stops signing until it has caught up.
@@ -143,6 +143,8 @@ type Status struct {
 	// Current is CaughtUp, with evidence that the log has not gone on elsewhere. Only then may a
 	// server say that something is not in the log. See "Answering" in docs/protocol.md.
 	Current bool
+	Joined  bool // this process has been free to sign
+	Hold    Hold // the wait that the operator can end, or ""
 	Peers   [servers]PeerStatus
 	Err     error // why this server cannot take part; Run keeps trying. It wraps ErrDisk if the disk is the cause
 }
@@ -159,6 +161,11 @@ type Log struct {
 	chain *chain
 	pool  *pool
 	halt  context.CancelCauseFunc // ends Run
+	word  word
+
+	trailMended atomic.Bool // since the start, and since the last snapshot that was fetched
+	borrowed    bool        // all of the ledger was fetched since the start, and the server has not signed on it; belongs to Run
+	refused     *fetchedLog // a snapshot that too few trails lead to, while the server is held for it; belongs to Run
 
 	landmarkLimits [servers]*rate.Limiter // on each peer's requests
 
@@ -167,6 +174,7 @@ type Log struct {
 	reports [servers]peerReport
 	err     error
 
+	joined   bool
 	joinedAt int64 // the tip when this process first took part
 }
 
@@ -231,6 +239,7 @@ func (l *Log) Run(ctx context.Context) error {
 	ctx, l.halt = context.WithCancelCause(ctx)
 	defer l.halt(nil)
 	wg.Go(func() { l.pool.run(ctx) })
+	wg.Go(func() { l.keepTrailWhole(ctx) })
 	for peer := 1; peer <= servers; peer++ {
 		if peer != l.cfg.Self {
 			wg.Go(func() { l.pollReports(ctx, peer) })
@@ -238,10 +247,12 @@ func (l *Log) Run(ctx context.Context) error {
 		}
 	}
 
+	l.borrowed = l.chain.head().height == 0
 	l.waitUntilSafeToSign(ctx)
+	l.borrowed = false
 	tip := l.Status().Tip
 	l.mu.Lock()
-	l.joinedAt = tip
+	l.joined, l.joinedAt = ctx.Err() == nil, tip
 	l.mu.Unlock()
 	for ctx.Err() == nil {
 		if err := l.runEngine(ctx); err != nil && ctx.Err() == nil {
@@ -296,7 +307,7 @@ func (l *Log) Status() Status {
 	queued := l.pool.queued()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s := Status{Height: head.height, Tip: tip, Queued: queued, Err: l.err}
+	s := Status{Height: head.height, Tip: tip, Queued: queued, Joined: l.joined, Hold: l.word.hold(), Err: l.err}
 	if l.engine != nil {
 		s.CaughtUp = tip <= head.height+maxLag
 		s.Current = s.CaughtUp && len(reports) >= quorum-1 && head.height > l.joinedAt

@@ -136,7 +136,10 @@ func (p *progress) saved(height int64) error {
 		}
 	}
 	p.permitUsed = true
-	p.raise(mark{height: height})
+	// What a server fetches after it has lost its mark says nothing of how far it had got.
+	if !p.lost.Load() || p.reached() > 0 {
+		p.raise(mark{height: height})
+	}
 	return nil
 }
 

@@ -41,25 +41,34 @@ func TestWhenAStartingServerMaySign(t *testing.T) {
 		"the last block is withheld":      {start{tip: 9, height: 8, reports: at(9, "vvvv")}, 0, nil},
 		"two blocks behind":               {start{tip: 9, height: 7, reports: at(9, "vvvv")}, never, errBehindTip},
 		"a power cut":                     {start{tip: 9, height: 9, reports: at(9, "ssssss")}, 0, nil},
-		"a power cut, and one missing":    {start{tip: 9, height: 9, reports: at(9, "sssss")}, patience, errMissing},
-		"and two who say that they vote":  {start{tip: 9, height: 9, reports: at(9, "vvss")}, patience, errMissing},
+		"a power cut, and one missing":    {start{tip: 9, height: 9, reports: at(9, "sssss")}, never, errMissing},
+		"and two who say that they vote":  {start{tip: 9, height: 9, reports: at(9, "vvss")}, never, errMissing},
 		"three have waited already":       {start{tip: 9, height: 9, reports: at(9, "vvvs")}, 0, nil},
 		"a new era, and two missing":      {start{warm: true, reports: at(0, "ssss")}, 0, nil},
-		"lost, and five vote":             {start{lost: true, tip: 9, height: 9, reports: at(9, "vvvvv")}, 2 * patience, errOthersFirst},
-		"lost, and five are starting":     {start{lost: true, tip: 9, height: 9, reports: at(9, "sssssl")}, 2 * patience, errOthersFirst},
+		"lost, and five vote":             {start{lost: true, tip: 9, height: 9, reports: at(9, "vvvvv")}, patience, errOthersFirst},
+		"lost, and five are starting":     {start{lost: true, tip: 9, height: 9, reports: at(9, "sssssl")}, patience, errOthersFirst},
 		"lost, and needed":                {start{lost: true, tip: 9, height: 9, reports: at(9, "vvvl")}, maxSigningDelay, errOthersFirst},
-		"another lost one comes first":    {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "lvvvv")}, 2 * patience, errOthersFirst},
+		"another lost one comes first":    {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "lvvvv")}, patience, errOthersFirst},
 		"but that is not enough":          {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "lvvv")}, maxSigningDelay, errOthersFirst},
 		"lost, and two cannot write":      {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "LSvvvv")}, maxSigningDelay, errOthersFirst},
-		"but five others can":             {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "Svvvvv")}, 2 * patience, errOthersFirst},
+		"but five others can":             {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "Svvvvv")}, patience, errOthersFirst},
 		"a failing disk is still lost":    {start{lost: true, tip: 9, height: 9, reports: at(9, "vvLL")}, never, errFewSound},
 		"three lost, and two missing":     {start{lost: true, tip: 9, height: 9, reports: at(9, "vvll")}, never, errFewSound},
 		"five lost, and all heard":        {start{lost: true, marked: 9, tip: 9, height: 9, reports: at(9, "ssllll")}, maxSigningDelay, errOthersFirst},
-		"and the marked block is nowhere": {start{lost: true, marked: 10, tip: 10, height: 9, reports: at(9, "ssllll")}, never, errFewSound},
+		"and the marked block is nowhere": {start{lost: true, marked: 10, tip: 10, height: 9, reports: at(9, "ssllll")}, never, errBehindMark},
+		"and no word makes up for it":     {start{told: true, lost: true, marked: 10, tip: 10, height: 9, reports: at(9, "ssllll")}, never, errBehindMark},
+		"five lost with their marks":      {start{lost: true, tip: 9, height: 9, reports: at(9, "ssllll")}, never, errFewSound},
+		"and the operator's word":         {start{self: 7, told: true, lost: true, tip: 9, height: 9, reports: at(9, "ssllll")}, maxSigningDelay, errOthersFirst},
+		"a word, but five are sound":      {start{told: true, lost: true, tip: 9, height: 9, reports: at(9, "sssss")}, patience, errOthersFirst},
+		"a word, and two missing":         {start{told: true, tip: 9, height: 9, reports: at(9, "ssss")}, 0, nil},
+		"a word, and two blocks behind":   {start{told: true, tip: 9, height: 7, reports: at(9, "ssss")}, never, errBehindTip},
+		"a founding":                      {start{reports: at(0, "ssssss")}, 0, nil},
+		"a founding, and one missing":     {start{reports: at(0, "sssss")}, never, errMissing},
 		"seven empty disks":               {start{lost: true, reports: at(0, "llllll")}, never, errFewSound},
 		"the others are behind its mark":  {start{lost: true, marked: 11, tip: 11, height: 9, reports: at(9, "vvvvvv")}, never, errBehindMark},
 	} {
 		s := test.start
+		s.tipFixed = s.anchored() && s.endKnown()
 		s.patience, s.waited = patience, test.signsAfter-1
 		if err := s.obstacle(); test.signsAfter > 0 && err != test.obstacle {
 			t.Errorf("%s: after %v: %v", name, s.waited, err)
@@ -94,10 +103,10 @@ func TestWaitingForSoundServersUsesUpNoTurn(t *testing.T) {
 	if s.observe(9, reports[:4], time.Hour); s.obstacle() != errFewSound {
 		t.Fatalf("with two sound servers: %v", s.obstacle())
 	}
-	if s.observe(9, reports, time.Hour+2*patience-1); s.obstacle() != errOthersFirst {
+	if s.observe(9, reports, time.Hour+patience-1); s.obstacle() != errOthersFirst {
 		t.Errorf("with four: %v", s.obstacle())
 	}
-	if s.observe(9, reports, time.Hour+2*patience); s.obstacle() != nil {
+	if s.observe(9, reports, time.Hour+patience); s.obstacle() != nil {
 		t.Errorf("once they have had their time: %v", s.obstacle())
 	}
 }
@@ -201,6 +210,9 @@ func TestALateServerWithAnOldLogReleasesNoEmptyDisks(t *testing.T) {
 	c.await("the old log", func() bool { return c.node(7).Status().Height > 0 })
 	c.wantNoVote(restored...)
 	c.start(2)
+	c.await("the true log", func() bool { s := c.node(7).Status(); return s.Height > 0 && s.Height == c.node(2).Status().Height })
+	c.wantNoVote(restored...) // server 2 may have been away too
+	c.resume(7)
 	c.commit(all...)
 }
 
@@ -309,8 +321,8 @@ func TestOldDisksWaitForTheBlocksThatTheyHaveMarked(t *testing.T) {
 func TestSixWithSoundMarksWaitForTheServerThatHasTheTrueLog(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	const patience = 2 * testTimeout
-	c, six := markedCluster(t, patience), all[1:]
+	c, six := markedCluster(t, 0), all[1:]
+	c.noOperators.Store(true)
 	c.stop(all...)
 	var rollBacks []func()
 	for s := 2; s <= 5; s++ {
@@ -342,20 +354,58 @@ func TestSixWithSoundMarksWaitForTheServerThatHasTheTrueLog(t *testing.T) {
 	c.commit(all...) // the apps check that there is one history
 }
 
-func TestFiveSoundServersStartAgainLate(t *testing.T) {
+// Three operators are enough, and their word does not outlast the process.
+func TestFiveSoundServersWaitForThreeOperators(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	const patience = 4 * time.Second
-	c := markedCluster(t, patience)
-	c.stop(all...)
+	c, five := markedCluster(t, 0), all[:5]
+	c.noOperators.Store(true)
+	if err := c.node(1).Resume(HeldForMissing); err != ErrNotHeld {
+		t.Errorf("a word for a later start: %v", err)
+	}
 	for i := range c.configs {
 		c.configs[i].Warm = false
 	}
-	began := time.Now()
-	c.start(1, 2, 3, 4, 5)
-	c.commit(1, 2, 3, 4, 5)
-	if waited := time.Since(began); waited < patience {
-		t.Errorf("they gave the missing servers only %v", waited)
+	for range 2 {
+		c.stop(all...)
+		c.start(five...)
+		c.wantNoVote(five...)
+		c.resume(1, 2)
+		c.wantNoVote(3, 4, 5)
+		c.resume(3)
+		c.commit(five...)
+		if hold := c.node(5).Status().Hold; hold != "" {
+			t.Errorf("a server that takes part is held for %q", hold)
+		}
+	}
+}
+
+func TestAnOldHigherBlockSkipsNoWait(t *testing.T) {
+	var reports []peerReport
+	for _, peer := range []int{3, 4, 6, 7} {
+		reports = append(reports, peerReport{report: report{commit: &types.Commit{Height: 9}}, peer: peer})
+	}
+	s := start{self: 5}
+	s.observe(9, reports, 0)
+	reports = append(reports, peerReport{report: report{commit: &types.Commit{Height: 10}}, peer: 2})
+	if s.observe(10, reports, time.Hour); s.obstacle() != errMissing {
+		t.Errorf("nobody takes part, and server 1 is missing: %v", s.obstacle())
+	}
+}
+
+func TestFetchedBlocksGiveALostServerNoMark(t *testing.T) {
+	for had, want := range map[int64]int64{0: 0, 3: 9} {
+		dir := t.TempDir()
+		p := &progress{cfg: &Config{Dir: dir, Mark: filepath.Join(dir, "mark")}}
+		p.raise(mark{height: had})
+		must.Get(0, p.load(0, true))
+		if must.Get(0, p.saved(9)); p.reached() != want {
+			t.Errorf("a mark of %d has become %d", had, p.reached())
+		}
+		p.forgotten = 10
+		if must.Get(0, p.saved(10)); p.reached() != 10 {
+			t.Errorf("once the loss is over, the mark is %d", p.reached())
+		}
 	}
 }
 
@@ -460,7 +510,6 @@ func TestOnlyFiveSignaturesProveASecondHistory(t *testing.T) {
 // Two servers were away, and two are down. One machine has gone back whole, and two have been
 // restored from the guide's backup. Those two take the three old disks for sound ones.
 func TestOneRolledBackMachineReleasesNoRestoredServer(t *testing.T) {
-	knownbug.Mark(t, "machines-rolled-back")
 	reports := []peerReport{{report: report{lost: true}, peer: 5}}
 	for _, peer := range []int{3, 6, 7} {
 		reports = append(reports, peerReport{report: report{commit: &types.Commit{Height: 9}}, peer: peer})

@@ -1,6 +1,8 @@
 package order
 
 import (
+	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -8,21 +10,24 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 // The trail has the start of the hash of each block that a server has applied, long after the block is
 // pruned. It tells a peer whether a snapshot follows from that peer's last block. A peer that cannot tell
-// sets its state aside first. See docs/protocol.md, "Two histories".
+// waits for its operator's word, and sets its state aside first. See docs/protocol.md, "Two histories".
 const (
-	trailFile   = "trail"
-	trailHash   = 8
-	trailEntry  = trailHash + crc32.Size
-	trailLength = 1 << 23 // blocks, after which the oldest entry is overwritten
+	trailFile    = "trail"
+	trailHash    = 8
+	trailEntry   = trailHash + crc32.Size
+	trailLength  = 1 << 23 // blocks, after which the oldest entry is overwritten
+	trailStretch = 1 << 14 // blocks in the reply to a trailRequest that has an offset
 
 	asideDir = "aside"
 )
@@ -51,17 +56,101 @@ func (c *chain) extendTrail(commit *types.Commit) {
 	}
 }
 
-// trailAt answers a trailRequest: with the start of a block's hash, or with nothing.
-func (c *chain) trailAt(height int64) []byte {
-	entry := make([]byte, trailEntry)
-	if f, err := os.Open(filepath.Join(c.cfg.Dir, trailFile)); err == nil {
-		defer f.Close()
-		f.ReadAt(entry, trailOffset(height))
-	}
-	if string(entry) != string(c.trailEntryOf(height, entry)) {
+// noHash stands for a block that a trail lacks.
+var noHash = make([]byte, trailHash)
+
+// trailFrom returns the start of the hash of up to n blocks, from height down. It stops at block 1.
+func (c *chain) trailFrom(height, n int64) (hashes []byte) {
+	f, err := os.Open(filepath.Join(c.cfg.Dir, trailFile))
+	if err != nil {
 		return nil
 	}
-	return entry[:trailHash]
+	defer f.Close()
+	lowest := max(height-n+1, 1)
+	entries := make([]byte, max(height-lowest+1, 0)*trailEntry)
+	beforeWrap := min(int64(len(entries)), trailLength*trailEntry-trailOffset(lowest))
+	f.ReadAt(entries[:beforeWrap], trailOffset(lowest))
+	f.ReadAt(entries[beforeWrap:], 0)
+	for h := height; h >= lowest; h-- {
+		entry := entries[(h-lowest)*trailEntry:][:trailEntry]
+		if !bytes.Equal(entry, c.trailEntryOf(h, entry)) {
+			entry = noHash
+		}
+		hashes = append(hashes, entry[:trailHash]...)
+	}
+	return hashes
+}
+
+// hashIn returns the i-th hash of a stretch, or nil.
+func hashIn(stretch []byte, i int64) []byte {
+	if end := (i + 1) * trailHash; end <= int64(len(stretch)) && !bytes.Equal(stretch[end-trailHash:end], noHash) {
+		return stretch[end-trailHash : end]
+	}
+	return nil
+}
+
+// trailAt answers a trailRequest: with the start of a block's hash, or with nothing.
+func (c *chain) trailAt(height int64) []byte { return hashIn(c.trailFrom(height, 1), 0) }
+
+// keepTrailWhole fills the gap that a snapshot leaves. Otherwise each rebuilt server would be one fewer
+// that remembers the last block of a server that is away.
+func (l *Log) keepTrailWhole(ctx context.Context) {
+	for wait.Sleep(ctx, retryInterval) {
+		if l.Status().Current && !l.trailMended.Swap(true) {
+			l.mendTrail(ctx)
+		}
+	}
+}
+
+// mendTrail goes down the trail, and fills each gap on which three peers agree. One of them is honest.
+// It counts a peer only below a block that both trails have, since a block has only one past.
+func (l *Log) mendTrail(ctx context.Context) {
+	c := l.chain
+	f, err := os.OpenFile(filepath.Join(c.cfg.Dir, trailFile), os.O_WRONLY, 0)
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	defer f.Sync()
+	// Stretches overlap by half, so that a gap has blocks above it. The oldest entries are being overwritten.
+	for top := c.head().height; top > max(c.head().height-trailLength+2*trailStretch, 0) && ctx.Err() == nil; top -= trailStretch / 2 {
+		own, n := c.trailFrom(top, trailStretch), min(top, trailStretch)
+		if known := countHashes(own, n); known == n || known == 0 {
+			continue
+		}
+		var stretches [servers][]byte
+		var asking sync.WaitGroup
+		for _, r := range l.freshReports() {
+			asking.Go(func() {
+				stretches[r.peer-1], _ = l.sendRequest(ctx, r.peer, request{kind: trailRequest, height: top, offset: 1}, replyTimeout)
+			})
+		}
+		asking.Wait()
+		var linked [servers]bool
+		for i := range n {
+			ours, votes := hashIn(own, i), map[string]int{}
+			for peer, stretch := range stretches {
+				switch theirs := hashIn(stretch, i); {
+				case theirs == nil:
+				case ours != nil:
+					linked[peer] = bytes.Equal(theirs, ours)
+				case linked[peer]:
+					if votes[string(theirs)]++; votes[string(theirs)] == faulty+1 {
+						f.WriteAt(c.trailEntryOf(top-i, theirs), trailOffset(top-i))
+					}
+				}
+			}
+		}
+	}
+}
+
+func countHashes(stretch []byte, n int64) (known int64) {
+	for i := range n {
+		if hashIn(stretch, i) != nil {
+			known++
+		}
+	}
+	return known
 }
 
 // setAside saves the present state where nothing prunes it. The file is a segment without blocks.

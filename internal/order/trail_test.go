@@ -2,14 +2,20 @@ package order
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
+	"time"
 
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
+	"github.com/cometbft/cometbft/types"
+
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // withTrails has the first peers give these answers about their trails, and the others the true one.
@@ -44,12 +50,19 @@ func TestALedgerThatNobodyRemembersIsSetAside(t *testing.T) {
 
 	must.Get(0, os.WriteFile(aside, nil, 0o600)) // so that the folder cannot be made
 	catchUpFrom(l, others, all[:5], forgetful)
+	must.Get(0, l.Resume(HeldForTrails))
 	if err := l.catchUp(t.Context()); !errors.Is(err, ErrDisk) || l.chain.head().height != 7 {
 		t.Fatalf("a server that cannot save its ledger is at block %d: %v", l.chain.head().height, err)
 	}
 	must.Get(0, os.Remove(aside))
 	if stopped := catchUpFrom(l, others, all[:5], forgetful); stopped != nil || l.chain.head().height != 22 {
 		t.Fatalf("the server is at block %d: %v", l.chain.head().height, stopped)
+	}
+	if l.chain.trailAt(7) != nil {
+		t.Error("the server would tell a peer that block 7 leads to the snapshot")
+	}
+	if l.word.given(HeldForTrails) {
+		t.Error("the word would count for the next snapshot too")
 	}
 	if kept := loadedLog(t, aside).chain; kept.head().height != 7 || !bytes.Equal(kept.app.Snapshot(), ledger) {
 		t.Errorf("what was set aside is at block %d", kept.head().height)
@@ -65,6 +78,9 @@ func TestASnapshotThatContradictsTheLedgerIsNotTaken(t *testing.T) {
 		l.cfg.Contradicts = func(snapshot []byte) bool { return len(snapshot) > 0 && forkAt != noFork }
 		lie, before := l.chain.trailAt(7), filesOf(l)
 		stopped := catchUpFrom(l, others, all[:5], withTrails(lie, lie, nil, nil, nil))
+		if l.Resume(HeldForTrails) == nil {
+			stopped = catchUpFrom(l, others, all[:5], withTrails(lie, lie, nil, nil, nil))
+		}
 		if l.chain.head().height != want || want == 7 && (!errors.Is(stopped, ErrForked) || !maps.Equal(filesOf(l), before)) {
 			t.Errorf("with a fork at %d, the server is at block %d: %v", forkAt, l.chain.head().height, stopped)
 		}
@@ -74,13 +90,32 @@ func TestASnapshotThatContradictsTheLedgerIsNotTaken(t *testing.T) {
 // The same, but the snapshot contradicts nothing in the ledger. The server should still not serve the second history.
 func TestNoSecondHistoryIsFollowedWhenNobodyRemembersTheFirst(t *testing.T) {
 	t.Parallel()
-	knownbug.Mark(t, "forgotten-fork")
 	l, others := handMadeLog(t, 7, noFork), handMadeLog(t, 22, 5)
 	others.chain.landmarks.kept = nil
 	lie := l.chain.trailAt(7)
 	catchUpFrom(l, others, all[:5], withTrails(lie, lie, nil, nil, nil))
-	if height := l.chain.head().height; height != 7 {
-		t.Errorf("the server has followed the second history to block %d", height)
+	catchUpFrom(l, others, all[:5], func(peer int, r request, honest []byte) ([]byte, error) {
+		if r.kind == snapshotRequest {
+			t.Error("the snapshot is fetched again")
+		}
+		return withTrails(lie, lie, nil, nil, nil)(peer, r, honest)
+	})
+	if s := l.Status(); s.Height != 7 || s.Hold != HeldForTrails {
+		t.Errorf("the server has followed the second history to block %d, or is held for %q", s.Height, s.Hold)
+	}
+}
+
+func TestBlocksNeedNoTrail(t *testing.T) {
+	t.Parallel()
+	l := handMadeLog(t, 7, noFork)
+	catchUpFrom(l, handMadeLog(t, 13, noFork), all[:5], func(_ int, r request, honest []byte) ([]byte, error) {
+		if r.kind == trailRequest && r.height == 7 {
+			return nil, nil
+		}
+		return honest, nil
+	})
+	if s := l.Status(); s.Height != 13 || s.Hold != "" {
+		t.Errorf("the server is at block %d, and held for %q", s.Height, s.Hold)
 	}
 }
 
@@ -122,5 +157,89 @@ func TestATrailOfAnotherEraNamesNoBlock(t *testing.T) {
 	c.chainID = chainID([32]byte{'n', 'e', 'x', 't'})
 	if hash := c.trailAt(7); hash != nil {
 		t.Errorf("block 7 is %x, which two liars could repeat to stop a server", hash)
+	}
+}
+
+// A rebuilt server has taken the snapshot at block 21, and applied block 22.
+func TestARebuiltServerFetchesTheTrail(t *testing.T) {
+	t.Parallel()
+	others := handMadeLog(t, 22, noFork)
+	whole, second := others.chain.trailFrom(22, trailStretch), handMadeLog(t, 22, 5).chain.trailFrom(22, trailStretch)
+	forged := slices.Concat(whole[:trailHash], second[trailHash:])
+	for name, test := range map[string]struct {
+		answers [5][]byte
+		want    []byte
+	}{
+		"two liars":                   {[5][]byte{forged, forged, whole, whole, whole}, others.chain.trailAt(7)},
+		"only two remember":           {[5][]byte{whole, whole, whole[:9], nil, make([]byte, len(whole))}, nil},
+		"two liars, and another past": {[5][]byte{forged, forged, second, whole, whole}, nil},
+	} {
+		l := loadedLog(t, t.TempDir())
+		catchUpFrom(l, others, all[:5], func(peer int, r request, honest []byte) ([]byte, error) {
+			if r.kind == trailRequest && r.offset > 0 {
+				return test.answers[peer-1], nil
+			}
+			return honest, nil
+		})
+		if l.mendTrail(t.Context()); !bytes.Equal(l.chain.trailAt(7), test.want) {
+			t.Errorf("%s: block 7 is %x, want %x", name, l.chain.trailAt(7), test.want)
+		}
+	}
+}
+
+func TestATrailIsReadAcrossItsEnd(t *testing.T) {
+	t.Parallel()
+	c, want := loadedLog(t, t.TempDir()).chain, []byte(nil)
+	for i := range int64(4) {
+		hash := bytes.Repeat([]byte{byte(1 + i)}, trailHash)
+		c.extendTrail(&types.Commit{Height: trailLength + 1 - i, BlockID: types.BlockID{Hash: hash}})
+		want = append(want, hash...)
+	}
+	if got := c.trailFrom(trailLength+1, 5); !bytes.Equal(got, append(want, noHash...)) {
+		t.Errorf("got %x", got)
+	}
+}
+
+// Server 7 is away while four others are rebuilt in turn, so only two saw its last block.
+func TestAServerThatWasAwayDuringRebuildsNeedsNoWord(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	c := startedCluster(t, all...)
+	away := c.node(7)
+	c.stop(7)
+	last := away.Status().Height
+	c.commitUntilPruned(last+1, all[:6]...)
+	for _, s := range all[:4] {
+		c.wipe(s)
+		c.start(s)
+		c.commit(all[:6]...)
+		c.await("the trail", func() bool { return c.node(s).chain.trailAt(last) != nil })
+	}
+	c.start(7)
+	c.commit(all...)
+}
+
+// An empty server hears first from a peer that was away, and then from the only one that has the rest.
+func TestALedgerThatWasOnlyFetchedNeedsNoWord(t *testing.T) {
+	t.Parallel()
+	l, away, holder := sampleLog(t, t.TempDir()), handMadeLog(t, 7, noFork), handMadeLog(t, 22, noFork)
+	l.cfg.Request = func(_ context.Context, _ int, raw []byte) ([]byte, error) {
+		if l.chain.head().height < 7 {
+			return away.HandleRequest(l.cfg.Self, raw)
+		} else if kind := must.Get(parseRequest(raw)).kind; kind == trailRequest {
+			return nil, nil
+		}
+		return holder.HandleRequest(l.cfg.Self, raw)
+	}
+	l.cfg.Behind = func() bool { return true } // so that it never signs
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { l.Run(ctx) })
+	defer running.Wait()
+	defer cancel()
+	for s := l.Status(); s.Height != 22; s = l.Status() {
+		if time.Sleep(pollInterval); s.Hold != "" {
+			t.Fatalf("at block %d the server is held for %q", s.Height, s.Hold)
+		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -68,6 +69,10 @@ type testCluster struct {
 	// vote to close, since it holds rounds up far beyond their deadlines itself. For the same reason
 	// it lets no server be named absent.
 	allowStalls atomic.Bool
+
+	// noOperators leaves it to the test to give the word. Otherwise a server that waits only for stopped ones gets it.
+	noOperators atomic.Bool
+	running     [8]atomic.Bool
 
 	lostTime atomic.Int64 // the time for which this process was kept waiting
 
@@ -205,11 +210,30 @@ func (g *testCluster) start(servers ...int) {
 		}
 		done := make(chan error)
 		go func() { done <- server.Run(ctx, config) }()
+		g.running[n].Store(true)
+		var attending sync.WaitGroup
+		attending.Go(func() { g.attend(ctx, n) })
 		g.stops[n] = func() {
 			cancel()
+			attending.Wait()
+			g.running[n].Store(false)
 			if err := <-done; err != nil && !errors.Is(err, g.mayEndWith) {
 				g.t.Errorf("server %d: %v", n, err)
 			}
+		}
+	}
+}
+
+// attend is the operator of server n, who knows that the stopped servers hold no later round.
+func (g *testCluster) attend(ctx context.Context, n int) {
+	for private := operator.PrivatePort(g.Addresses.Local(n, localnet.Private)); wait.Sleep(ctx, 500*time.Millisecond); {
+		s, _ := private.Status(ctx)
+		if s != nil && s.State.TakesPart() {
+			return
+		}
+		if s != nil && s.Waiting != nil && s.Waiting.Cause == health.WaitsForMissing && !g.noOperators.Load() &&
+			!slices.ContainsFunc(s.Waiting.Missing, func(peer int) bool { return g.running[peer].Load() }) {
+			operator.Resume(ctx, g.Home(n), health.NewestRound(s.NextRound))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/archive"
@@ -18,6 +19,7 @@ type Config struct {
 	homedir.Contents
 	Logger   *slog.Logger
 	warm     bool              // this process has seen the present era begin
+	tookPart *atomic.Bool      // this process has been free to sign in some era
 	withheld *archive.Withheld // the list that was in force as the last era ended, or a nil one
 	// Restart replaces the process with a new one, and returns only if it cannot. A server calls it
 	// when it has retired. Load sets it to fail, since the process may do more than run this server.

@@ -18,7 +18,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 )
 
-// A privatePort serves the operator: health, status, metrics and votes.
+// A privatePort serves the operator: health, status, metrics, votes and the word to go on.
 type privatePort struct {
 	address string // as in the settings
 	fed     *federation.Federation
@@ -45,6 +45,7 @@ func (p *privatePort) serve(ctx context.Context, l net.Listener) {
 	})
 	mux.HandleFunc("GET /status/confirmed", p.sendConfirmedStatus)
 	mux.HandleFunc("POST /motion", p.handleMotion)
+	mux.HandleFunc("POST /resume", p.handleWord)
 	web.Serve(ctx, l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if p.rebound(r) {
 			http.Error(w, "ask for this port by its address, or as localhost", http.StatusForbidden)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -34,6 +35,7 @@ func Run(ctx context.Context, config Config) error {
 	known := federation.NewDirectory(newest)
 	webPort := newWebPort(config)
 	config.withheld = new(archive.Withheld)
+	config.tookPart = new(atomic.Bool)
 	for ; ; config.warm = true {
 		config.Federation = known.Federation()
 		runEra := runSeated

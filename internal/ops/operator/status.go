@@ -117,6 +117,8 @@ func (r *Report) assessSelf() {
 	case reached < federation.Quorum:
 		r.advise("This server reaches only %d of the others, and needs %d to make rounds. Nothing is lost: it goes on when it reaches enough.",
 			reached-1, federation.Quorum-1)
+	case r.Waiting != nil:
+		r.assessWaiting()
 	case r.State == health.CatchingUp && r.Problem != "":
 		r.advise("This server cannot take part yet (%s). It keeps trying. Until it is serving it counts as faulty: no other should be stopped.",
 			sanitize.Text(r.Problem))

@@ -49,6 +49,8 @@ type Status struct {
 	Connections       int       `json:"connections"`
 	MaxConnections    int       `json:"seats"` // the most connections that the server takes from clients
 
+	Waiting *Waiting `json:"waiting,omitempty"` // for other servers, or for its operator's word
+
 	ArchiveDamaged bool `json:"archive_damaged,omitempty"` // reads have met damaged rounds that are not mended yet
 	AwaitsRound    bool `json:"awaits_round,omitempty"`    // it is catching up only for a round that may not be co-signed yet
 	CrowdTooSmall  bool `json:"too_few,omitempty"`         // the newest round was aborted for too small a crowd
