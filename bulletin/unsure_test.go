@@ -57,7 +57,8 @@ func TestAReaderStopsAtAForkOfTheFederationsFile(t *testing.T) {
 		_, waitErr := reader.Wait(ctx, 10)
 		_, latestErr := reader.Latest(ctx)
 		_, roundErr := reader.Round(ctx, 0)
-		for _, err := range []error{waitErr, latestErr, roundErr} {
+		_, publishedErr := reader.Published(ctx, 0)
+		for _, err := range []error{waitErr, latestErr, roundErr, publishedErr} {
 			if !errors.Is(err, federation.ErrForked) || ctx.Err() != nil {
 				t.Errorf("got %v, and the context has %v", err, ctx.Err())
 			}

@@ -144,6 +144,11 @@ func TestAConfirmationNeedsTheHeightsOfFourPeersThatTakePart(t *testing.T) {
 			}
 		}, false},
 		"three are starting": {func(peer int, r *report) { r.commit, r.voting = old, peer > 3 }, false},
+		"three are malformed": {func(peer int, r *report) {
+			if r.commit = old; peer <= 3 {
+				r.snapshots = []snapshotInfo{{height: 5}, {height: 5}}
+			}
+		}, false},
 	} {
 		forge.Store(new(func(_ int, r *report) { r.commit = old }))
 		if !confirmer.confirms(testTimeout) {

@@ -196,6 +196,10 @@ func TestAServerThatAwaitsARoundCanVote(t *testing.T) {
 		rounds := g.status(1).Rounds
 		return len(rounds) > 0 && rounds[0].Number == number && rounds[0].Stage == health.Confirmed
 	})
+	// Five others may have co-signed it, for all that this server knows.
+	if status := g.webStatus(1, "/api/v1/rounds/latest"); status != http.StatusServiceUnavailable || g.status(1).State == health.Serving {
+		t.Errorf("it answers %d, and is %s", status, g.status(1).State)
+	}
 	g.stop(1)
 	g.start(1)
 	// A pause of three seconds makes its peers' reports stale, and it then rightly refuses for a moment.
@@ -216,5 +220,27 @@ func TestAServerThatAwaitsARoundCanVote(t *testing.T) {
 	})
 	if status.State != health.CatchingUp || status.NextRound != number {
 		t.Errorf("it is %s, and round %d is next", status.State, status.NextRound)
+	}
+}
+
+// Others may have gone on to the next era, and published there, while five still hear each other in this one.
+func TestAServerNamesNoNewestRoundAfterItsErasLast(t *testing.T) {
+	slowtest.Mark(t)
+	g := startCluster(t, federation.DefaultTables)
+	g.update(func() {
+		g.holdBack = func(s ledger.Signed) bool { _, ok := s.Statement.(ledger.SuccessionSignature); return ok }
+	})
+	change := operator.ChangeRequest{MinCrowd: 2}
+	for n := 3; n <= 7; n++ {
+		g.waitUntil("a vote is cast", func() bool { _, err := operator.VoteForChange(t.Context(), g.Home(n), change); return err == nil })
+	}
+	g.waitUntil("the change has carried", func() bool { c := g.status(1).Changes; return len(c) == 1 && c[0].FirstRound != 0 })
+	g.waitUntil("it names the newest round", func() bool { return g.webStatus(1, "/api/v1/rounds/latest") == http.StatusOK })
+	for first := g.status(1).Changes[0].FirstRound; g.round < first; {
+		g.waitPublished(g.closeRound(), 1)
+	}
+	g.waitBlocks(1, 2)
+	if status := g.webStatus(1, fmt.Sprint("/api/v1/rounds/", g.round)); status != http.StatusServiceUnavailable {
+		t.Errorf("the next era's first round has status %d", status)
 	}
 }
