@@ -69,7 +69,11 @@ func (p PrivatePort) call(ctx context.Context, method, path string, body []byte)
 
 // Status fetches the server's status.
 func (p PrivatePort) Status(ctx context.Context) (*health.Status, error) {
-	body, err := p.call(ctx, http.MethodGet, "/status", nil)
+	return p.statusAt(ctx, "/status")
+}
+
+func (p PrivatePort) statusAt(ctx context.Context, path string) (*health.Status, error) {
+	body, err := p.call(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return nil, err
 	}

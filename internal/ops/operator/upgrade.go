@@ -16,7 +16,10 @@ import (
 // VoteToUpgrade has the older program that runs from home vote to end its era, and stop there.
 // It waits until the log has the vote, and returns a sentence on where the upgrade stands.
 func VoteToUpgrade(ctx context.Context, home string) (string, error) {
-	v, err := findReadyVoter(ctx, home)
+	v, err := findServer(ctx, home) // an older program cannot confirm its status
+	if err == nil {
+		err = v.checkReady()
+	}
 	if err != nil {
 		return "", err
 	}

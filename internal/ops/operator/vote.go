@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -21,12 +20,6 @@ func VoteOnNewsroom(ctx context.Context, home, newsroom string, change func(*led
 	if err != nil {
 		return "", err
 	}
-	return v.voteOnNewsroom(ctx, newsroom, change, v.status.Time)
-}
-
-// voteOnNewsroom decides to send no vote only by a ledger that is as new as the question.
-// A server that was paused for a moment does not know that it is behind.
-func (v voter) voteOnNewsroom(ctx context.Context, newsroom string, change func(*ledger.NewsroomVote), asked time.Time) (string, error) {
 	motion, err := draftNewsroomVote(v.status.Newsrooms, newsroom)
 	if err != nil {
 		return "", err
@@ -35,13 +28,6 @@ func (v voter) voteOnNewsroom(ctx context.Context, newsroom string, change func(
 	change(&motion)
 	if motion.Quota < 0 || motion.Quota > federation.MaxQuota {
 		return "", fmt.Errorf("the quota must be from 0 to %d", federation.MaxQuota)
-	}
-	_, hasVoted := newsroomProgress(v.status, motion)
-	if (hasVoted || motion.SameMotion(before)) && v.status.LedgerTime.Before(asked) {
-		if v.status, err = v.statusAsOf(ctx, asked); err != nil {
-			return "", err
-		}
-		return v.voteOnNewsroom(ctx, newsroom, change, asked)
 	}
 	if motion.SameMotion(before) {
 		return fmt.Sprintf("Nothing to vote on: %s already has %s.", motion.Name, describeQuota(motion)), nil

@@ -24,8 +24,8 @@ type voter struct {
 	status  *health.Status // from before the vote
 }
 
-// findVoter finds the server that runs from home, whatever its state.
-func findVoter(ctx context.Context, home string) (v voter, err error) {
+// findServer finds the server that runs from home, whatever its state and version.
+func findServer(ctx context.Context, home string) (v voter, err error) {
 	if v.config, err = homedir.Load(home); err != nil {
 		return v, err
 	}
@@ -36,6 +36,16 @@ func findVoter(ctx context.Context, home string) (v voter, err error) {
 		return v, err
 	}
 	v.status, err = v.private.Status(ctx)
+	return v, err
+}
+
+// findVoter is findServer, but if the server can vote, the ledger in its status is as new as this call.
+// A server that was paused for a moment does not know that it is behind.
+func findVoter(ctx context.Context, home string) (voter, error) {
+	v, err := findServer(ctx, home)
+	if err == nil && v.status.CanVote() {
+		v.status, err = v.private.statusAt(ctx, "/status/confirmed")
+	}
 	return v, err
 }
 
@@ -54,16 +64,6 @@ func (v voter) checkReady() error {
 	}
 	return fmt.Errorf("this server cannot vote while it is %s: see `lanternwall status`, and vote when it is serving",
 		v.status.State)
-}
-
-// statusAsOf waits until the server has applied a block of that time, or a later one.
-func (v voter) statusAsOf(ctx context.Context, t time.Time) (*health.Status, error) {
-	for deadline := time.Now().Add(voteTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if status, err := v.private.Status(ctx); err != nil || !status.LedgerTime.Before(t) {
-			return status, err
-		}
-	}
-	return nil, errors.New("this server's log is behind its clock, so it cannot tell whether a vote is needed: see `lanternwall status`")
 }
 
 // expiry returns when a vote that is cast now should expire.
