@@ -32,6 +32,9 @@ import (
 // ErrNotFound is returned for a round that the archive does not have yet.
 var ErrNotFound = errors.New("the round has not been published yet")
 
+// ErrUnconfirmed is what a server says of every round until it knows which posts it withholds.
+var ErrUnconfirmed = errors.New("this server has not yet learnt from the log which posts it withholds")
+
 // cachedRounds is how many of the newest rounds stay in memory, encoded. Each is
 // sent to every connected client.
 const cachedRounds = 4
@@ -185,6 +188,9 @@ func (a *Archive) Federation() *federation.Federation { return a.directory.Feder
 // Learn lets the archive take the rounds of later eras. From then on the archive must be
 // opened with the later federation.
 func (a *Archive) Learn(later *federation.Federation) error { return a.directory.Merge(later) }
+
+// Dir returns the archive's folder.
+func (a *Archive) Dir() string { return a.dir }
 
 // Close releases the files.
 func (a *Archive) Close() error { return errors.Join(a.rounds.Close(), a.index.Close()) }

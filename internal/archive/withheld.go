@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
@@ -119,6 +120,18 @@ func (a *Archive) recordGaps(r *record.Round) {
 // Revision counts the changes to stored rounds since Open. A copy of a round that
 // was read at an earlier revision may be out of date.
 func (a *Archive) Revision() uint64 { return a.revision.Load() }
+
+// Rewritten returns when this copy of round n last lost or gained a text, or zero if it never did.
+// [Archive.Revision] has counted that change by then.
+func (a *Archive) Rewritten(n uint64) time.Time {
+	info, err := os.Stat(separatePath(a.dir, n))
+	if err != nil {
+		return time.Time{}
+	}
+	a.appendMu.Lock()
+	defer a.appendMu.Unlock()
+	return info.ModTime().UTC()
+}
 
 // Withhold erases the texts of these posts, and keeps them out of every round that
 // comes later. The list replaces the previous list, and is not stored. After an error the

@@ -9,18 +9,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/internal/withhold"
 )
 
 // Config is all that [Run] needs.
 type Config struct {
 	homedir.Contents
 	Logger   *slog.Logger
-	warm     bool              // this process has seen the present era begin
-	tookPart *atomic.Bool      // this process has been free to sign in some era
-	withheld *archive.Withheld // the list that was in force as the last era ended, or a nil one
+	warm     bool             // this process has seen the present era begin
+	tookPart *atomic.Bool     // this process has been free to sign in some era
+	withheld *withhold.Keeper // outlasts eras
 	// Restart replaces the process with a new one, and returns only if it cannot. A server calls it
 	// when it has retired. Load sets it to fail, since the process may do more than run this server.
 	Restart func() error

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/server/health"
@@ -56,7 +55,7 @@ func TestADamagedListOfWithheldPostsIsNamedAndOutlastsAnEra(t *testing.T) {
 	s.save(1, s.build(text, nil))
 	n := g.finishRound().Number
 	path := filepath.Join(g.Home(7), withhold.File)
-	must.Get(0, withhold.Save(path, archive.Withheld{{Round: n, Post: 1}: "why"}))
+	must.Get(0, withhold.Save(path, withhold.List{{Round: n, Post: 1}: {Reason: "why", Serial: 1}}))
 	g.stop(allServers...)
 	g.adjust = func(_ context.Context, _ int, config server.Config) server.Config {
 		config.WrapSubmit = func(submit func([]byte)) func([]byte) { return submit } // rounds run by the clock
@@ -65,6 +64,7 @@ func TestADamagedListOfWithheldPostsIsNamedAndOutlastsAnEra(t *testing.T) {
 	g.start(allServers...)
 	g.waitServing(7)
 
+	g.waitUntil("the list is in the log", func() bool { return g.status(7).WithheldUnlogged == 0 })
 	must.Get(0, os.Truncate(path, 60))
 	if !g.advises(7, "would not start again") {
 		t.Error("status does not name the damage")
@@ -76,5 +76,14 @@ func TestADamagedListOfWithheldPostsIsNamedAndOutlastsAnEra(t *testing.T) {
 	g.waitUntil("server 7 is in the new era", func() bool { s := g.status(7); return s.Era == 1 && s.State == health.Serving })
 	if gaps := g.status(7).MissingTexts.Newest; len(gaps) != 1 || gaps[0].Reason != "why" {
 		t.Errorf("it lacks %v", gaps)
+	}
+
+	// The new era's ledger has the list, for a server that has lost both its copy and its data.
+	g.stop(7)
+	os.Remove(path)
+	must.Get(0, os.RemoveAll(g.dataDir(7)))
+	g.start(7)
+	if notice := g.waitPublished(n, 7).Posts[0].Withheld; notice == nil || notice.Reason != "why" {
+		t.Errorf("the rebuilt server has the notice %v", notice)
 	}
 }

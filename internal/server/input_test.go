@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http/httptest"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/internal/withhold"
 )
 
 // These tests give malformed input to a server that is put together, but does not run.
@@ -30,6 +32,9 @@ func idleServer(t *testing.T) (*seatedServer, *federationtest.Federation) {
 	t.Cleanup(s.data.Close)
 	s.archive = must.Get(archive.Open(s.data.Path(datadir.ArchiveDir), s.fed))
 	t.Cleanup(func() { s.archive.Close() })
+	s.withheld = withhold.NewKeeper(filepath.Join(t.TempDir(), withhold.File))
+	must.Get(0, s.withheld.Apply(s.archive))
+	s.withheld.Learn(nil) // as if its log had been current
 	if err := s.connect(); err != nil {
 		t.Fatal(err)
 	}

@@ -32,6 +32,7 @@ func (l roundLog) CaughtUp() bool {
 // roundArchive implements round.Archive and [clientport.Archive].
 type roundArchive struct {
 	*archive.Archive
+	read     func(uint64) ([]byte, error)
 	data     *datadir.Dir
 	notifier *clientport.Notifier
 	logger   *slog.Logger
@@ -39,8 +40,8 @@ type roundArchive struct {
 
 // Bytes returns a published round, encoded. It tells the operator if it cannot.
 func (a roundArchive) Bytes(n uint64) ([]byte, error) {
-	encoded, err := a.Archive.Bytes(n)
-	if err != nil {
+	encoded, err := a.read(n)
+	if err != nil && err != archive.ErrUnconfirmed {
 		a.logger.Error("cannot read a published round; check the disk",
 			"round", n, "error", err)
 	}

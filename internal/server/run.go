@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/withhold"
 )
 
 // shortageInterval is how often a server tries again to begin an era, while the machine is short of something or its disk fails.
@@ -34,7 +34,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	known := federation.NewDirectory(newest)
 	webPort := newWebPort(config)
-	config.withheld = new(archive.Withheld)
+	config.withheld = withhold.NewKeeper(config.Path(withhold.File))
 	config.tookPart = new(atomic.Bool)
 	for ; ; config.warm = true {
 		config.Federation = known.Federation()

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"math"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/server/replica"
@@ -27,23 +29,104 @@ const (
 	maxReport     = 16 + wire.MaxVersion + wire.MaxGaps*(16+record.MaxReason) // bytes
 )
 
-// startWithholding erases the posts that are in the operator's list at path. It goes on
-// applying changes to the list until stop is called. That leaves the list in last, which stands in
-// for a damaged file in the next era.
-func startWithholding(
-	ctx context.Context, a *archive.Archive, path string, last *archive.Withheld, log *slog.Logger,
-) (stop func(), err error) {
-	list, err := withhold.Apply(a, path)
-	if unread := a.Withheld() == nil; unread && *last != nil { // Watch reports the error, and tries again
-		list, err = *last, a.Withhold(*last)
-	}
-	if err != nil {
+// ledgerPollInterval is how often the ledger's list of withheld posts is compared with the operator's.
+const ledgerPollInterval = 250 * time.Millisecond
+
+// startWithholding erases the posts that are in the operator's list. It goes on applying
+// changes to the list until stop is called.
+func startWithholding(ctx context.Context, a *archive.Archive, k *withhold.Keeper, log *slog.Logger) (stop func(), err error) {
+	if err := k.Apply(a); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup
-	watching.Go(func() { withhold.Watch(ctx, a, path, list, log) })
-	return func() { cancel(); watching.Wait(); *last = a.Withheld() }, nil
+	watching.Go(func() { k.Watch(ctx, log) })
+	return func() { cancel(); watching.Wait() }, nil
+}
+
+// A withholder keeps the operator's list of withheld posts in step with the ledger's.
+type withholder struct {
+	self    int
+	keeper  *withhold.Keeper
+	replica *replica.Replica
+	log     *replica.Log
+}
+
+// logged returns the ledger's list.
+func (w *withholder) logged() withhold.List {
+	list := withhold.List{}
+	w.replica.View(func(l *ledger.Ledger) {
+		for _, e := range l.Withholdings(w.self) {
+			list[archive.Place{Round: e.Round, Post: e.Post}] = withhold.Entry{Reason: e.Reason, Serial: e.Serial}
+		}
+	})
+	return list
+}
+
+// learn applies the ledger's list if the log is current, and returns what that list lacks.
+func (w *withholder) learn() (unlogged withhold.List) {
+	if !w.log.Status().Current {
+		return nil
+	}
+	return w.keeper.Learn(w.logged())
+}
+
+// mayServe reports whether the server may hand out texts. No server can tell that its disk was restored.
+// So after every start it must first have applied the list of a current ledger. From then on it misses nothing.
+func (w *withholder) mayServe() bool {
+	if !w.keeper.Confirmed() {
+		w.learn()
+	}
+	return w.keeper.Confirmed()
+}
+
+// run submits each change to the operator's list, until ctx ends.
+func (w *withholder) run(ctx context.Context) {
+	var round uint64
+	submitted := map[ledger.Withholding]bool{} // in that round; the log drops what is over the quota
+	for wait.Sleep(ctx, ledgerPollInterval) {
+		unlogged := w.learn()
+		var due []ledger.Withholding
+		w.replica.View(func(l *ledger.Ledger) {
+			if l.NextToClose() != round {
+				round = l.NextToClose()
+				clear(submitted)
+			}
+			for place, e := range unlogged {
+				s := ledger.Withholding{Round: place.Round, Post: place.Post, Serial: e.Serial, Reason: e.Reason}
+				_, refusal := l.Check(ledger.Signed{From: w.self, Statement: s})
+				if refusal == nil && !submitted[s] && len(submitted) < ledger.WithholdingsPerRound {
+					submitted[s], due = true, append(due, s)
+				}
+			}
+		})
+		for _, s := range due {
+			w.log.SignAndSubmit(s)
+		}
+	}
+}
+
+// A servedArchive is the archive as others may read it. It has no round until [withholder.mayServe].
+type servedArchive struct {
+	*archive.Archive
+	withholder *withholder
+}
+
+func (a servedArchive) Bytes(n uint64) ([]byte, error) {
+	if !a.withholder.mayServe() {
+		return nil, archive.ErrUnconfirmed
+	}
+	return a.Archive.Bytes(n)
+}
+
+// View guards ReadAt too, which only goes on with what View has begun.
+func (a servedArchive) View(n uint64, use func(*io.SectionReader) error) error {
+	if a.withholder.mayServe() {
+		return a.Archive.View(n, use)
+	} else if n >= a.NextRound() {
+		return archive.ErrNotFound
+	}
+	return archive.ErrUnconfirmed
 }
 
 // fetchMissingTexts keeps asking one peer for the texts that the archive lacks.
@@ -60,7 +143,7 @@ func fetchMissingTexts(ctx context.Context, a *archive.Archive, links *peer.Link
 }
 
 // sendTexts sends a peer a round with its texts, if the archive has that round.
-func sendTexts(conn wire.Conn, a *archive.Archive, m *wire.WantTexts) error {
+func sendTexts(conn wire.Conn, a servedArchive, m *wire.WantTexts) error {
 	encoded, err := a.Bytes(m.Round)
 	if err != nil {
 		return nil

@@ -2,12 +2,16 @@ package withhold
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -22,25 +26,105 @@ const (
 	silentBackoff = 4 * time.Second
 )
 
-// Apply makes an archive obey the list at path. It must succeed before the archive is
-// served or added to.
-func Apply(a *archive.Archive, path string) (archive.Withheld, error) {
-	list, err := Load(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := a.Withhold(list); err != nil {
-		return nil, fmt.Errorf("cannot erase the posts in %s (%w): make room on the disk, or repair it", path, err)
-	}
-	return list, nil
+// A Keeper makes an archive obey the list in a file, and on a server the ledger's list too.
+// It outlasts eras, and is safe for concurrent use.
+type Keeper struct {
+	path      string
+	confirmed atomic.Bool
+
+	mu          sync.Mutex
+	archive     *archive.Archive
+	own, logged List             // as last read; own stands in for a file that cannot be read
+	applied     archive.Withheld // nil unless the archive obeys it
 }
 
-// Watch applies the list whenever it differs from applied, until ctx ends. It also tells the
-// operator of damaged rounds, and of their repair.
-func Watch(ctx context.Context, a *archive.Archive, path string, applied archive.Withheld, log *slog.Logger) {
+// NewKeeper returns a keeper of the list at path.
+func NewKeeper(path string) *Keeper { return &Keeper{path: path} }
+
+// Apply makes an archive obey the list. It must succeed before the archive is served or added to.
+func (k *Keeper) Apply(a *archive.Archive) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.archive, k.applied = a, nil
+	if err := k.load(); err != nil && k.own == nil { // otherwise Watch reports it
+		return err
+	}
+	return k.erase()
+}
+
+func (k *Keeper) load() error {
+	list, err := Load(k.path)
+	if err == nil {
+		k.own = list
+	}
+	return err
+}
+
+// erase applies the list that is in force, unless that has been done.
+func (k *Keeper) erase() error {
+	withheld := k.own.merged(k.logged).Withheld()
+	if k.applied != nil && maps.Equal(withheld, k.applied) {
+		return nil
+	}
+	k.applied = nil
+	if err := k.archive.Withhold(withheld); err != nil {
+		return fmt.Errorf("cannot erase the posts in %s (%w): make room on the disk, or repair it", k.path, err)
+	}
+	k.applied = withheld
+	return nil
+}
+
+// Learn takes the list of a ledger that is current, and erases its posts. It returns the
+// entries that the ledger lacks.
+func (k *Keeper) Learn(logged List) (unlogged List) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.logged = logged
+	if k.applied != nil && k.erase() == nil { // Watch reports a failure, and tries again
+		k.confirmed.Store(true)
+	}
+	return k.own.Unlogged(logged)
+}
+
+// Confirmed reports whether the list of a current ledger has ever been applied.
+func (k *Keeper) Confirmed() bool { return k.confirmed.Load() }
+
+// refresh reads and applies the list again. It returns what is in force, or nil.
+func (k *Keeper) refresh() (archive.Withheld, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	err := errors.Join(k.load(), k.erase())
+	return k.applied, err
+}
+
+// saveLearnt adds to the file what the ledger has taught, so that commands and the next start see it.
+func (k *Keeper) saveLearnt() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.logged == nil || maps.Equal(k.own, k.own.merged(k.logged)) {
+		return nil
+	}
+	unlock, err := Lock(k.archive.Dir())
+	if err != nil {
+		return nil // a command is changing the list
+	}
+	defer unlock()
+	if err := k.load(); err != nil {
+		return err
+	}
+	return Save(k.path, k.own.merged(k.logged))
+}
+
+// Lock keeps others from changing the list that belongs to the archive in dir.
+func Lock(dir string) (unlock func(), err error) { return durable.Lock(dir) }
+
+// Watch applies the list whenever it changes, until ctx ends. It also tells the operator of damaged
+// rounds, and of their repair. It must follow [Keeper.Apply].
+func (k *Keeper) Watch(ctx context.Context, log *slog.Logger) {
 	var met, mended int // as last reported
-	for failing := false; wait.Sleep(ctx, pollInterval); {
-		nowMet, nowMended := a.Repairs()
+	reported := k.archive.Withheld()
+	for failing, unsaved := false, false; wait.Sleep(ctx, pollInterval); {
+		nowMet, nowMended := k.archive.Repairs()
 		if nowMet > met {
 			log.Warn("old rounds are damaged on this disk, and are being fetched again", "rounds", nowMet-met,
 				"check", "the disk, its mount and the kernel's log")
@@ -49,16 +133,17 @@ func Watch(ctx context.Context, a *archive.Archive, path string, applied archive
 			log.Info("damaged rounds have been fetched again and verified", "rounds", nowMended-mended, "left", nowMet-nowMended)
 		}
 		met, mended = nowMet, nowMended
-		if list, err := Load(path); err == nil && !failing && maps.Equal(list, applied) {
-			continue
-		}
-		list, err := Apply(a, path)
-		if err == nil {
+		list, err := k.refresh()
+		if err == nil && (failing || !maps.Equal(list, reported)) {
 			log.Info("the list of withheld posts has changed, and is in force", "posts", len(list))
-		} else if !failing {
+		} else if err != nil && !failing {
 			log.Error("the list of withheld posts is not in force; still trying", "error", err)
 		}
-		applied, failing = list, err != nil
+		reported, failing = list, err != nil
+		if err = k.saveLearnt(); err != nil && !unsaved {
+			log.Warn("cannot add the log's withheld posts to the file; still trying", "error", err)
+		}
+		unsaved = err != nil
 	}
 }
 

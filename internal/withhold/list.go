@@ -2,8 +2,8 @@
 // not hold (docs/protocol.md, "Withholding"). It keeps the list of the posts that the
 // operator withholds, and asks other servers for the remaining texts.
 //
-// The list is a file beside the data, so that the list outlives the data. Whoever may
-// write that file may withhold: no port gives that power.
+// The list is a file beside the data, so that the list outlives the data. A server keeps it
+// in the ledger too. Whoever may write that file, or has the server's key, may withhold: no port gives that power.
 package withhold
 
 import (
@@ -14,7 +14,9 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -33,20 +35,80 @@ const (
 	closing = "# End of the list."
 )
 
-type listFile struct {
-	Withheld []entry `toml:"withheld"`
+// version is the file's format. A list without one has no serials and no liftings.
+const version = 2
+
+// An Entry is the operator's last word on a post.
+type Entry struct {
+	Reason string // empty if the withholding was lifted
+	Serial int64  // is higher in each later word on that post; 0 if it is not known
 }
 
-type entry struct {
+// A List has an entry for each post that is withheld, or once was.
+type List map[archive.Place]Entry
+
+// Set withholds a post, or lifts that if the reason is empty. The serial follows the clock, so that
+// it outranks the entries that a restored list has forgotten.
+func (l List) Set(place archive.Place, reason string) {
+	l[place] = Entry{reason, max(time.Now().UnixMilli(), l[place].Serial+1)}
+}
+
+// Withheld returns the posts that are withheld now.
+func (l List) Withheld() archive.Withheld {
+	withheld := archive.Withheld{}
+	for place, e := range l {
+		if e.Reason != "" {
+			withheld[place] = e.Reason
+		}
+	}
+	return withheld
+}
+
+// merged returns the list that is in force, given the ledger's. The ledger can add a withholding, but
+// only the operator's own list can lift one. So no restore, wrong clock or replay brings a text back.
+// An entry that differs from the ledger's has a higher serial, so that the ledger will take it.
+func (l List) merged(logged List) List {
+	merged := List{}
+	maps.Copy(merged, logged)
+	for place, own := range l {
+		switch other := logged[place]; {
+		case own.Serial > other.Serial:
+			merged[place] = own
+		case own.Reason == other.Reason, other.Reason != "" && other.Serial > own.Serial:
+		default:
+			merged[place] = Entry{own.Reason, other.Serial + 1}
+		}
+	}
+	return merged
+}
+
+// Unlogged returns the entries that the ledger's list must still be given.
+func (l List) Unlogged(logged List) List {
+	changes := l.merged(logged)
+	maps.DeleteFunc(changes, func(place archive.Place, e Entry) bool { return e == logged[place] })
+	return changes
+}
+
+type listFile struct {
+	Version  int         `toml:"version"`
+	Withheld []fileEntry `toml:"withheld"`
+	Lifted   []fileEntry `toml:"lifted,omitempty"`
+}
+
+type fileEntry struct {
 	Round  uint64 `toml:"round"`
 	Post   int    `toml:"post"`
-	Reason string `toml:"reason"`
+	Reason string `toml:"reason,omitempty"`
+	Serial int64  `toml:"serial,omitempty"`
 }
 
-func parse(text []byte) (archive.Withheld, error) {
+func parse(text []byte) (List, error) {
 	var file listFile
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file); err != nil {
 		return nil, err
+	}
+	if file.Version > version {
+		return nil, errors.New("a later release wrote it")
 	}
 	hasEnd := bytes.Contains(text, []byte("\n"+closing))
 	if !hasEnd && bytes.HasPrefix(text, []byte(opening)) {
@@ -55,43 +117,52 @@ func parse(text []byte) (archive.Withheld, error) {
 	if !hasEnd && file.Withheld == nil {
 		return nil, errors.New(`it is empty, and a list of no posts says "withheld = []"`)
 	}
-	list := archive.Withheld{}
-	for _, e := range file.Withheld {
+	list := List{}
+	for i, e := range slices.Concat(file.Lifted, file.Withheld) { // a post that is in both is withheld
 		if e.Post < 1 {
 			return nil, errors.New("posts count from 1")
 		}
-		if err := record.CheckReason(e.Reason); err != nil {
+		if i < len(file.Lifted) {
+			e.Reason = ""
+		} else if err := record.CheckReason(e.Reason); err != nil {
 			return nil, err
 		}
-		list[archive.Place{Round: e.Round, Post: e.Post}] = e.Reason
+		list[archive.Place{Round: e.Round, Post: e.Post}] = Entry{e.Reason, e.Serial}
 	}
 	return list, nil
 }
 
-// Load reads a list. If there is no file, the list is empty.
-func Load(path string) (list archive.Withheld, err error) {
+// Load reads a list. The list is empty only if its folder has nothing of that name, not even a link.
+func Load(path string) (list List, err error) {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(filepath.Dir(path)); err == nil {
+			return List{}, nil
+		}
+	}
 	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return archive.Withheld{}, nil
-	} else if err == nil {
+	if err == nil {
 		list, err = parse(text)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("cannot use %s (%w): correct it, or restore it from your backup", path, err)
+		return nil, fmt.Errorf("cannot use %s (%w): correct it, mount what it links to, or restore it from your backup", path, err)
 	}
 	return list, nil
 }
 
 // Save replaces a list.
-func Save(path string, list archive.Withheld) error {
-	var file listFile
+func Save(path string, list List) error {
+	file := listFile{Version: version}
 	byPlace := func(a, b archive.Place) int { return cmp.Or(cmp.Compare(a.Round, b.Round), a.Post-b.Post) }
 	for _, p := range slices.SortedFunc(maps.Keys(list), byPlace) {
-		file.Withheld = append(file.Withheld, entry{p.Round, p.Post, list[p]})
+		if e := (fileEntry{p.Round, p.Post, list[p].Reason, list[p].Serial}); e.Reason == "" {
+			file.Lifted = append(file.Lifted, e)
+		} else {
+			file.Withheld = append(file.Withheld, e)
+		}
 	}
 	text, err := toml.Marshal(file)
 	if err == nil {
-		const header = opening + "\n# Written by `lanternwall withhold`. Back it up: without it, these posts come back.\n"
+		const header = opening + "\n# Written by `lanternwall withhold`. Back it up. To take a post off it, use --undo.\n"
 		err = durable.WriteFile(path, []byte(header+string(text)+closing+"\n"))
 	}
 	if err != nil {

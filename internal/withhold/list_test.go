@@ -14,7 +14,7 @@ import (
 func TestADamagedListIsRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), File)
 	const entry = "[[withheld]]\nround = 4\n"
-	for _, text := range []string{"[[", "[[withhold]]\nround = 4", entry + "post = 0\nreason = 'why'", entry + "post = 1"} {
+	for _, text := range []string{"[[", "version = 3\nwithheld = []", "[[withhold]]\nround = 4", entry + "post = 0\nreason = 'why'", entry + "post = 1"} {
 		os.WriteFile(path, []byte(text), 0o600)
 		if _, err := Load(path); err == nil || !strings.Contains(err.Error(), "restore it") {
 			t.Errorf("%q: %v", text, err)
@@ -23,7 +23,7 @@ func TestADamagedListIsRefused(t *testing.T) {
 	if _, err := Load(filepath.Dir(path)); err == nil {
 		t.Error("an unreadable file will do")
 	}
-	list := archive.Withheld{{Round: 4, Post: 1}: "it's \"so\"\n\x00", {Round: 4, Post: 2}: "أمر"}
+	list := List{{Round: 4, Post: 1}: {"it's \"so\"\n\x00", 1}, {Round: 4, Post: 2}: {"أمر", 1 << 62}, {Round: 4, Post: 3}: {"", 7}}
 	Save(path, list)
 	if again, err := Load(path); err != nil || !maps.Equal(again, list) {
 		t.Errorf("%v, %v", again, err)
@@ -32,7 +32,7 @@ func TestADamagedListIsRefused(t *testing.T) {
 
 func TestAListThatIsCutShortIsRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), File)
-	list := archive.Withheld{{Round: 4, Post: 1}: "one\n" + closing, {Round: 5, Post: 2}: "two"}
+	list := List{{Round: 4, Post: 1}: {"one\n" + closing, 1}, {Round: 5, Post: 2}: {"two", 2}}
 	Save(path, list)
 	whole, _ := os.ReadFile(path)
 	for n := range whole {
@@ -47,9 +47,54 @@ func TestOlderListsAndListsEditedByHandLoad(t *testing.T) {
 	for text, want := range map[string]int{
 		older + entry: 1, older + "withheld = []\n": 0, entry: 1,
 		opening + "\n" + closing: 0, opening + "\r\n" + closing + "\r\n" + entry: 1,
+		entry + "[[lifted]]\nround = 4\npost = 1\nserial = 9\n": 1, "withheld = []\n" + strings.Replace(entry, "withheld", "lifted", 1): 0,
 	} {
-		if list, err := parse([]byte(text)); err != nil || len(list) != want {
+		if list, err := parse([]byte(text)); err != nil || len(list.Withheld()) != want {
 			t.Errorf("%q: %v, %v", text, list, err)
 		}
+	}
+}
+
+func TestALinkToNowhereIsNoEmptyList(t *testing.T) {
+	dir := t.TempDir()
+	link := filepath.Join(dir, "link")
+	if err := os.Symlink(filepath.Join(dir, "unmounted"), link); err != nil {
+		t.Skip(err)
+	}
+	for path, empty := range map[string]bool{link: false, filepath.Join(link, File): false, filepath.Join(dir, File): true} {
+		if list, err := Load(path); empty != (err == nil) {
+			t.Errorf("%s: %v, %v", path, list, err)
+		}
+	}
+}
+
+func TestOnlyTheOperatorsListLiftsAWithholding(t *testing.T) {
+	place := archive.Place{Round: 4, Post: 1}
+	listOf := func(e Entry) List {
+		if e == (Entry{}) {
+			return List{}
+		}
+		return List{place: e}
+	}
+	for name, c := range map[string]struct{ own, logged, want Entry }{
+		"a new withholding":                {own: Entry{"why", 5}, want: Entry{"why", 5}},
+		"an older program's":               {own: Entry{"why", 0}, want: Entry{"why", 1}},
+		"an older program's, once logged":  {Entry{"why", 0}, Entry{"why", 1}, Entry{"why", 1}},
+		"a backup from before":             {logged: Entry{"why", 5}, want: Entry{"why", 5}},
+		"a backup with an older reason":    {Entry{"old", 4}, Entry{"why", 5}, Entry{"why", 5}},
+		"a backup with an older lifting":   {Entry{"", 4}, Entry{"why", 5}, Entry{"why", 5}},
+		"a reason that is edited by hand":  {Entry{"new", 5}, Entry{"why", 5}, Entry{"new", 6}},
+		"a new lifting":                    {Entry{"", 6}, Entry{"why", 5}, Entry{"", 6}},
+		"a lifting that the file has lost": {Entry{"", 2}, Entry{"", 6}, Entry{"", 6}},
+		"a lifting by a clock that ran on": {Entry{"why", 5}, Entry{"", 9}, Entry{"why", 10}},
+	} {
+		own, logged := listOf(c.own), listOf(c.logged)
+		if got, due := own.merged(logged)[place], own.Unlogged(logged); got != c.want || (len(due) == 0) != (got == c.logged) {
+			t.Errorf("%s: %v is in force, and the log is to get %v", name, got, due)
+		}
+	}
+	list := List{place: {"why", 1 << 62}}
+	if list.Set(place, ""); list[place] != (Entry{"", 1<<62 + 1}) {
+		t.Errorf("after a clock that ran on, a lifting is %v", list[place])
 	}
 }

@@ -31,9 +31,8 @@ type Mirror struct {
 	Site web.Options
 
 	archive        *archive.Archive
-	federationPath string           // of the mirror's copy of the federation's file
-	withholdPath   string           // of the list of withheld posts
-	withheld       archive.Withheld // that list, as it was at Open
+	federationPath string // of the mirror's copy of the federation's file
+	withheld       *withhold.Keeper
 	unlock         func()
 
 	saved *federation.Federation // as last written by copyRounds, which alone uses this
@@ -73,9 +72,9 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 		return nil, fmt.Errorf("%w; check the federation file, or choose an empty folder", err)
 	}
 	m := &Mirror{archive: a, federationPath: file,
-		withholdPath: filepath.Join(homedir.HomeOf(dir), withhold.File), unlock: unlock,
+		withheld: withhold.NewKeeper(filepath.Join(homedir.HomeOf(dir), withhold.File)), unlock: unlock,
 		questions: wait.NewPoll[bool](asksPerSecond, askBurst)}
-	m.withheld, err = withhold.Apply(a, m.withholdPath)
+	err = m.withheld.Apply(a)
 	if err == nil && (loadErr != nil || saved.Era() < known.Federation().Era()) {
 		err = durable.WriteFile(file, known.Federation().Marshal()) // `withhold` needs it while the mirror is stopped
 	}
@@ -110,7 +109,7 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 	group.Go(func() error { return m.copyRounds(running, reader, log) })
 	group.Go(func() error { m.reportProgress(running, reader, log); return nil })
 	group.Go(func() error { m.answerQuestions(running, reader); return nil })
-	group.Go(func() error { withhold.Watch(running, m.archive, m.withholdPath, m.withheld, log); return nil })
+	group.Go(func() error { m.withheld.Watch(running, log); return nil })
 	group.Go(func() error { withhold.FetchMissing(running, m.archive, reader.Round); return nil })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

@@ -3,6 +3,7 @@ package operator
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -54,12 +55,21 @@ func TestAdvice(t *testing.T) {
 		{"another version  ", 1, func(s *health.Status) { s.Peers[0].Connected, s.Peers[0].OtherVersion = false, true }},
 		{"runs another version of the protocol", 1, func(s *health.Status) { s.Peers[0].Connected, s.Peers[0].OtherVersion = false, true }},
 		{"seems to have texts that this server is still fetching", 1, func(s *health.Status) {
+			s.OldestWanted = new(uint64(4))
 			s.MissingTexts = health.MissingTexts{Newest: []archive.Gap{{Round: 4, Post: 1}, {Round: 3, Post: 1, Reason: "why"}}, Total: 2}
 			for i := range s.Peers[1:] {
 				s.Peers[i].MissingTexts = health.MissingTexts{Newest: s.MissingTexts.Newest[:1], Total: 1}
 			}
 		}},
+		{"shows no post until", 1, func(s *health.Status) { s.HoldsTextsBack = true }},
+		{"The log lacks 2 of the changes", 1, func(s *health.Status) { s.WithheldUnlogged = 2 }},
+		{"lacks a text of round 4, and no other", 1, func(s *health.Status) { // which is beyond the gaps that are listed
+			s.OldestWanted = new(uint64(4))
+			s.MissingTexts = health.MissingTexts{Newest: slices.Repeat([]archive.Gap{{Round: 9, Post: 1, Reason: "why"}}, 100), Total: 101}
+		}},
+		{"damaged on this disk", 1, func(s *health.Status) { s.OldestWanted, s.ArchiveDamaged = new(uint64(4)), true }},
 		{"keep the old disk", 1, func(s *health.Status) {
+			s.OldestWanted = new(uint64(4))
 			s.MissingTexts = health.MissingTexts{Newest: []archive.Gap{{Round: 4, Post: 1}}, Total: 1}
 			for i := range s.Peers {
 				s.Peers[i].MissingTexts = s.MissingTexts

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/datadir"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
@@ -27,6 +28,12 @@ const eraseTimeout = 30 * time.Second
 
 // publishTimeout is how long to wait for five servers to have published a round.
 const publishTimeout = 30 * time.Second
+
+// logTimeout is how long a running server gets to put a change of its list in the log.
+const logTimeout = 10 * time.Second
+
+// lockTimeout is how long to wait for the list, which a server too locks for a moment.
+const lockTimeout = 2 * time.Second
 
 // An archiveHome is the folder of a server or of a mirror.
 type archiveHome struct{ home, data string }
@@ -50,7 +57,12 @@ func lockArchiveHome(home string) (h archiveHome, unlock func(), err error) {
 		return h, nil, fmt.Errorf("%s belongs to another user: run this as the one who runs the server or mirror, with sudo -u",
 			home)
 	}
-	if unlock, err = durable.Lock(h.archivePath()); err != nil {
+	unlock, err = withhold.Lock(h.archivePath())
+	for deadline := time.Now().Add(lockTimeout); errors.Is(err, durable.ErrLocked) && time.Now().Before(deadline); {
+		time.Sleep(50 * time.Millisecond)
+		unlock, err = withhold.Lock(h.archivePath())
+	}
+	if err != nil {
 		return h, nil, fmt.Errorf("cannot lock %s (%w): if another `lanternwall withhold` is running, try again when it has finished",
 			h.archivePath(), err)
 	}
@@ -90,15 +102,33 @@ func Withhold(ctx context.Context, home string, place archive.Place, reason stri
 	if err := datadir.EraseTexts(h.data, place.Round); err != nil {
 		return "", fmt.Errorf("cannot erase the unsigned copy of round %d: %w", place.Round, err)
 	}
-	list[place] = reason
+	list.Set(place, reason)
 	if err := withhold.Save(h.listPath(), list); err != nil {
 		return "", err
 	}
 	if err := h.erase(ctx, place, reason); err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("Post %d of round %d is erased here, and readers see this reason: %s\nBack up %s. Others' copies are not affected.",
-		place.Post, place.Round, sanitize.Text(reason), h.listPath()), nil
+	return fmt.Sprintf("Post %d of round %d is erased here, and readers see this reason: %s\n%s Others' copies are not affected.",
+		place.Post, place.Round, sanitize.Text(reason), h.safety(ctx)), nil
+}
+
+// safety says whether the list would outlast a restore. It first gives a running server time to log it.
+func (h archiveHome) safety(ctx context.Context) string {
+	if h.home == h.data {
+		return fmt.Sprintf("Back up %s: nothing else keeps the post away from a restored mirror.", h.listPath())
+	}
+	private, err := PrivatePortOf(h.home)
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
+	defer cancel()
+	for ; err == nil; wait.Sleep(ctx, 100*time.Millisecond) {
+		var status *health.Status
+		if status, err = private.Status(ctx); err == nil && status.WithheldProblem == "" && status.WithheldUnlogged == 0 {
+			return "It is in the servers' log, so it holds even if this server is restored from an older backup."
+		}
+	}
+	return fmt.Sprintf("It is NOT yet safe against a restore from an older backup, so back up %s now. "+
+		"The server puts it in the log as soon as it can, and `lanternwall status` warns until then.", h.listPath())
 }
 
 // awaitPublished keeps a running server from withholding a round that its peers may still
@@ -163,8 +193,7 @@ func (h archiveHome) applyList() error {
 			err, h.archivePath())
 	}
 	defer a.Close()
-	_, err = withhold.Apply(a, h.listPath())
-	return err
+	return withhold.NewKeeper(h.listPath()).Apply(a)
 }
 
 // Restore takes a post off the list. The server or mirror then asks the others for its text.
@@ -178,11 +207,11 @@ func Restore(home string, place archive.Place) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if _, listed := list[place]; !listed {
+	if list[place].Reason == "" {
 		return "", fmt.Errorf("post %d of round %d is not withheld here: %s lists those that are",
 			place.Post, place.Round, h.listPath())
 	}
-	delete(list, place)
+	list.Set(place, "")
 	return fmt.Sprintf("Post %d of round %d is off the list. Its text comes back as soon as a server that has it answers.",
 		place.Post, place.Round), withhold.Save(h.listPath(), list)
 }
@@ -190,13 +219,24 @@ func Restore(home string, place archive.Place) (string, error) {
 // assessTexts keeps "All is well" from a server that wants a text which no peer offers, since its
 // operator may be about to erase the disk that has it. [Report.assessPeers] speaks of those on offer.
 func (r *Report) assessTexts() {
-	wanted := slices.IndexFunc(r.MissingTexts.Newest, func(gap archive.Gap) bool { return gap.Reason == "" })
-	if wanted < 0 || slices.ContainsFunc(r.Peers, r.mayFetchFrom) {
+	if r.HoldsTextsBack {
+		r.advise("This server shows no post until it has learnt from the log which ones it withholds. A mirror can serve readers meanwhile.")
+	}
+	if r.WithheldUnlogged > 0 {
+		r.advise("The log lacks %d of the changes to %s, so a restore from an older backup would undo them. Back that file up. The log takes %d a round, and %d posts in all.",
+			r.WithheldUnlogged, withhold.File, ledger.WithholdingsPerRound, ledger.MaxWithholdings)
+	}
+	if r.OldestWanted == nil || slices.ContainsFunc(r.Peers, r.mayFetchFrom) {
 		return
 	}
-	gap := r.MissingTexts.Newest[wanted]
-	r.advise("This server lacks round %d, post %d, and no other says that it has it. If a server was moved, rebuilt or replaced, keep the old disk: see \"Fetch texts from an old disk\" in the operators' guide.",
-		gap.Round, gap.Post)
+	lacks := fmt.Sprintf("a text of round %d", *r.OldestWanted)
+	if i := slices.IndexFunc(r.MissingTexts.Newest, func(gap archive.Gap) bool { return gap.Reason == "" }); i >= 0 {
+		lacks = fmt.Sprintf("round %d, post %d", r.MissingTexts.Newest[i].Round, r.MissingTexts.Newest[i].Post)
+	} else if r.ArchiveDamaged {
+		return // which has its own advice
+	}
+	r.advise("This server lacks %s, and no other says that it has it. If a server was moved, rebuilt or replaced, keep the old disk: see \"Fetch texts from an old disk\" in the operators' guide.",
+		lacks)
 }
 
 // missingTextRows lists the texts that this server and its peers say that they lack.

@@ -23,6 +23,8 @@ type Config struct {
 
 	MaxConnections int
 	Now            func() time.Time
+	// MayServeTexts is false until the server knows which posts it withholds. It is stalled meanwhile.
+	MayServeTexts func() bool
 	// Hear is given the first head that each connection shows.
 	Hear func(*wire.Head)
 	// Wrap is applied to each connection after its handshake.

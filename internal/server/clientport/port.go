@@ -44,6 +44,7 @@ func New(c Config) *Port {
 		rejoins:       make(chan federation.RejoinRequest, maxUnauthenticated),
 		cancellations: make(chan federation.Cancellation, 16),
 	}
+	p.updates.mayServeTexts = c.MayServeTexts
 	p.updates.cache = roundCache{fed: c.Federation, archive: c.Archive}
 	return p
 }

@@ -43,7 +43,8 @@ func idlePort(t *testing.T) (*Port, *federationtest.Federation) {
 		}{ledgerCopy, log},
 	}))
 	return New(Config{
-		Federation: fed.Federation, Replica: ledgerCopy, Log: log, Rounds: rounds, Archive: published, Notifier: new(Notifier),
+		MayServeTexts: func() bool { return true },
+		Federation:    fed.Federation, Replica: ledgerCopy, Log: log, Rounds: rounds, Archive: published, Notifier: new(Notifier),
 		MaxConnections: 1000, Now: time.Now, Wrap: func(_ ed25519.PublicKey, c wire.Conn) wire.Conn { return c },
 	}), fed
 }

@@ -23,6 +23,8 @@ type updateSender struct {
 	cache  roundCache
 	unread unreadBudget
 	lapsed lapsedQueue
+
+	mayServeTexts func() bool
 }
 
 // sendNext sends a follower its next round, which must be published.
@@ -34,6 +36,9 @@ func (u *updateSender) sendNext(ctx context.Context, s *session, f *update.Follo
 	s.mu.Unlock()
 	if unknown && f.Detail != wire.NoDetail {
 		return errNotEntitled // a few bytes would buy megabytes
+	}
+	if f.Detail == wire.Posts && !u.mayServeTexts() {
+		return errNotEntitled // the end of the stall wakes the follower
 	}
 	// A round's size is known only once it is prepared, so the client pays for each round
 	// before it gets the next.

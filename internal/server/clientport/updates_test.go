@@ -34,7 +34,7 @@ func senderWithOldRound(t *testing.T, posts int) *updateSender {
 		}
 		texts = nil
 	}
-	return &updateSender{cache: roundCache{fed: fed.Federation, archive: published}}
+	return &updateSender{cache: roundCache{fed: fed.Federation, archive: published}, mayServeTexts: func() bool { return true }}
 }
 
 // A stuckConn is a client that reads nothing until it is disconnected.

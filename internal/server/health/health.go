@@ -77,7 +77,10 @@ type Status struct {
 	Rounds []RoundStatus `json:"rounds"` // not yet published, oldest first
 	Peers  []PeerStatus  `json:"peers"`
 
-	MissingTexts MissingTexts `json:"gaps,omitzero"`
+	MissingTexts     MissingTexts `json:"gaps,omitzero"`
+	HoldsTextsBack   bool         `json:"holds_texts_back,omitempty"`  // it has yet to learn from the log which posts it withholds
+	OldestWanted     *uint64      `json:"oldest_wanted,omitempty"`     // see archive.Wanted
+	WithheldUnlogged int          `json:"withheld_unlogged,omitempty"` // changes to the list of withheld posts that the ledger lacks
 
 	Enrolled        int                     `json:"enrolled"`               // members that have a number
 	Expired         int                     `json:"away"`                   // members whose number has expired

@@ -84,7 +84,10 @@ func (c *timelineItem) leaveOutSwollen(room *int) {
 	c.More += shown - len(c.Shown)
 }
 
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
 func (s *site) feed(*http.Request) (reply, error) {
+	revision := s.archive.Revision()
 	items, _, err := s.timeline(s.archive.NextRound(), feedLimits, matchAll)
 	if err != nil {
 		return reply{}, err
@@ -104,16 +107,22 @@ func (s *site) feed(*http.Request) (reply, error) {
 		if err != nil {
 			return reply{}, err
 		}
+		// A feed reader replaces an entry, and so drops a withheld text, only if this is later than it was.
+		updated := c.Closed
+		if at := s.archive.Rewritten(c.Number); !at.IsZero() {
+			updated = later(at, c.Closed.Add(time.Second))
+		}
+		feed.Updated = later(feed.Updated, updated)
 		feed.Entries = append(feed.Entries, atomEntry{
 			ID:      hashURI(tlog.RecordHash(leaf)),
 			Title:   english.Say("round", c.Number) + ": " + english.Say("site.postcount", english.formatNumber(c.Posts)),
-			Updated: c.Closed,
+			Updated: updated,
 			Link:    atomLink{"alternate", fmt.Sprintf("/round/%d", c.Number)},
 			Content: atomContent{"html", html.String()},
 		})
 	}
-	if len(feed.Entries) > 0 {
-		feed.Updated = feed.Entries[0].Updated
+	if s.archive.Revision() != revision {
+		return reply{}, errBusy // an entry might have its old text and its new time
 	}
 	b, err := xml.MarshalIndent(feed, "", " ")
 	return newReply("application/atom+xml; charset=utf-8", "public, max-age=15", append([]byte(xml.Header), b...)), err

@@ -28,6 +28,8 @@ type Archive interface {
 	Wait(ctx context.Context, n uint64) error
 	View(n uint64, use func(encoded *io.SectionReader) error) error
 	ReadAt(n uint64, p []byte, offset int64) error
+	Revision() uint64
+	Rewritten(n uint64) time.Time
 	Leaves(from uint64, count int) ([][]byte, error)
 	Hashes(level int, from uint64, count int) ([]tlog.Hash, error)
 }
@@ -166,6 +168,9 @@ var (
 func asHTTPError(err error) httpError {
 	if p, ok := errors.AsType[httpError](err); ok {
 		return p
+	}
+	if errors.Is(err, archive.ErrUnconfirmed) {
+		return errBehind
 	}
 	if errors.Is(err, archive.ErrNotFound) {
 		return httpError{http.StatusNotFound, "site.error.early"}
