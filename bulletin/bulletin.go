@@ -58,7 +58,8 @@ const (
 type Reader struct {
 	// Transport makes the requests, through a proxy for instance. It should limit the
 	// size of response headers. If it is nil, the Reader's own does that, and takes its
-	// proxy from the environment. Redirects are never followed.
+	// proxy from HTTP_PROXY, HTTPS_PROXY or ALL_PROXY: any one of them covers all requests, and every
+	// call fails if one is malformed. Redirects are never followed.
 	Transport http.RoundTripper
 
 	// OnError, if set, is told of each request that failed or brought a false
@@ -71,6 +72,7 @@ type Reader struct {
 	maxFaulty int          // how many of the sources it can do without
 	preferred atomic.Int32 // index of the last source that served a round
 	forked    atomic.Bool  // a source has served a federation file that contradicts ours
+	pauses    sync.Map     // a pause, by base URL
 
 	mu           sync.Mutex
 	lastRefresh  time.Time
@@ -104,6 +106,9 @@ func (r *Reader) Latest(ctx context.Context) (*record.Round, error) {
 }
 
 func (r *Reader) latest(caller context.Context) (*record.Round, error) {
+	if err := r.checkProxy(); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(caller)
 	defer cancel()
 	results := make(chan result, r.sources)
@@ -161,7 +166,8 @@ func (r *Reader) Round(ctx context.Context, n uint64) (*record.Round, error) {
 }
 
 // Wait returns round n as soon as it is published. It keeps trying through
-// outages and false answers, and fails only when ctx ends, or with [federation.ErrForked].
+// outages and false answers, and fails only when ctx ends, for a malformed proxy setting, or with
+// [federation.ErrForked]. A server that sends Retry-After is left alone for that long, up to an hour.
 func (r *Reader) Wait(ctx context.Context, n uint64) (*record.Round, error) {
 	return r.unlessForked(r.hedgedRequest(ctx, request{number: n, wait: true}))
 }
@@ -190,6 +196,9 @@ func (r *Reader) Follow(ctx context.Context, from uint64) iter.Seq2[*record.Roun
 // is slow, and returns the first that verifies. A liar may never end its reply, so the others
 // are asked again meanwhile.
 func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Round, error) {
+	if err := r.checkProxy(); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(caller)
 	defer cancel()
 	var queue []int

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/sys/envproxy"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -46,7 +47,7 @@ func (e maybeOutdatedError) Unwrap() error { return e.error }
 
 func (r *Reader) query(ctx context.Context, source int, req request) result {
 	base, era := r.url(source), r.Federation().Era()
-	b, took, err := r.get(ctx, base+req.path(), record.MaxRound)
+	b, took, err := r.get(ctx, base, req.path(), record.MaxRound)
 	var round *record.Round
 	if err == nil {
 		round, err = r.verify(b, req)
@@ -95,21 +96,32 @@ var errBehind = errors.New("answered with HTTP status 503: it lacks the round, a
 // maxHeaders limits a response's headers, in bytes. The 10 MB that Go allows take 200 MB to parse.
 const maxHeaders = 64 << 10
 
-// defaultTransport is much like [http.DefaultTransport], but for that limit.
+// defaultTransport is much like [http.DefaultTransport], but for that limit, and that it passes over no proxy.
 var defaultTransport http.RoundTripper = &http.Transport{
-	Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: requestTimeout}).DialContext,
+	Proxy: envproxy.For, DialContext: (&net.Dialer{Timeout: requestTimeout}).DialContext,
 	ForceAttemptHTTP2:   true,
 	TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: 3 * requestTimeout, MaxResponseHeaderBytes: maxHeaders,
 }
 
-// get returns the body at address, of which it reads at most one byte over limit, and how long
+// checkProxy fails if the Reader's own transport could make no request, however long it tried.
+func (r *Reader) checkProxy() (err error) {
+	if r.Transport == nil {
+		_, err = envproxy.Check()
+	}
+	return err
+}
+
+// get returns the body at a source's path, of which it reads at most one byte over limit, and how long
 // the body took.
-func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, time.Duration, error) {
+func (r *Reader) get(ctx context.Context, base, path string, limit int64) ([]byte, time.Duration, error) {
+	if err := r.paused(base); err != nil {
+		return nil, 0, err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, base+path, nil)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -134,23 +146,30 @@ func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, 
 		return b, time.Since(began), err
 	}
 	io.CopyN(io.Discard, response.Body, maxHeaders) // so that the connection can be used again
+	return nil, 0, r.notePause(base, response.Header, refusal(response))
+}
+
+// refusal says why a response has nothing to read.
+func refusal(response *http.Response) error {
 	switch response.StatusCode {
 	case http.StatusNotFound:
 		// The 404 must be a bulletin's. A wrong address can give one, and a proxy can for all seven servers.
 		seconds, err := strconv.ParseUint(response.Header.Get("Lanternwall-Age"), 10, 16)
 		if err != nil {
-			return nil, 0, errors.New("answered with HTTP status 404: no bulletin is at that address")
+			return errors.New("answered with HTTP status 404: no bulletin is at that address")
 		}
-		return nil, 0, &NotPublishedError{time.Duration(seconds) * time.Second}
+		return &NotPublishedError{time.Duration(seconds) * time.Second}
 	case http.StatusServiceUnavailable:
 		if response.Header.Get("Lanternwall-Age") != "" {
-			return nil, 0, unsureError{errBehind}
+			return unsureError{errBehind}
 		}
-		return nil, 0, unsureError{errors.New("answered with HTTP status 503: it is busy, or not sure that it is up to date")}
+		return unsureError{errors.New("answered with HTTP status 503: it is busy, or not sure that it is up to date")}
+	case http.StatusTooManyRequests:
+		return unsureError{errors.New("answered with HTTP status 429: it is busy")}
 	case http.StatusGone:
-		return nil, 0, maybeOutdatedError{errors.New("it has no seat in the federation")}
+		return maybeOutdatedError{errors.New("it has no seat in the federation")}
 	}
-	return nil, 0, fmt.Errorf("answered with HTTP status %d", response.StatusCode)
+	return fmt.Errorf("answered with HTTP status %d", response.StatusCode)
 }
 
 // A watchedBody lets its timer run out only if nothing arrives. No reader can skip a round, so no

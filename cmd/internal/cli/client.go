@@ -30,6 +30,9 @@ func clientCommand() *cobra.Command {
 			ready := func(url string) { fmt.Fprintf(out, "Read and post at %s\nKeep that address to yourself.\n", url) }
 			onChange := func(s string) { fmt.Fprintln(out, time.Now().Format(time.TimeOnly), s) }
 			return flags.unlock(cmd.Context(), func(passphrase string) error {
+				if err := flags.checkProxy(cmd, passphrase); err != nil {
+					return err
+				}
 				cfg := client.Config{Passphrase: passphrase, Proxy: flags.proxy, WebSocket: flags.webSocket}
 				return page.RunWatched(cmd.Context(), flags.home, listen, cfg, ready, onChange)
 			})

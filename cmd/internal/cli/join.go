@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/shell"
 )
 
 func joinCommand() *cobra.Command {
@@ -34,6 +35,9 @@ func joinCommand() *cobra.Command {
 					return err
 				}
 			}
+			if err := flags.checkProxy(cmd, cfg.Passphrase); err != nil {
+				return err
+			}
 			dir, err := client.OpenDir(flags.home)
 			if err != nil {
 				return err
@@ -50,7 +54,7 @@ func joinCommand() *cobra.Command {
 			fmt.Fprintf(cmd.OutOrStdout(), "Joined %s.\nIts fingerprint is %s\n\n"+
 				"Now start the client, and leave it running whether or not you have anything to post:\n"+
 				"  lanternwall client --home %s\n",
-				c.Federation().Name, c.Federation().Fingerprint(), flags.home)
+				c.Federation().Name, c.Federation().Fingerprint(), shell.Quote(flags.home))
 			return nil
 		},
 	}

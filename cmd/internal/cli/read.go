@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/envproxy"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -209,6 +210,9 @@ func (s *BulletinFlags) Add(cmd *cobra.Command) {
 
 // Open returns the federation and a reader of its bulletin.
 func (s *BulletinFlags) Open() (*federation.Federation, *bulletin.Reader, error) {
+	if _, err := envproxy.Check(); err != nil {
+		return nil, nil, err
+	}
 	fed, err := federation.Load(s.federation)
 	if err != nil {
 		return nil, nil, err

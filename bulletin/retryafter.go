@@ -1,0 +1,42 @@
+package bulletin
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// maxPause bounds a Retry-After, so that one slip does not lose a server for good.
+const maxPause = time.Hour
+
+// A pause is a server's wish to be left alone. Until it ends, the server's refusal answers for it, at once.
+// So a liar cannot hold up the requests to others.
+type pause struct {
+	until   time.Time
+	refusal error
+}
+
+// notePause returns a server's refusal, and remembers it if it came with a Retry-After.
+func (r *Reader) notePause(base string, header http.Header, refusal error) error {
+	var wait time.Duration
+	if seconds, err := strconv.ParseUint(header.Get("Retry-After"), 10, 32); err == nil {
+		wait = time.Duration(seconds) * time.Second
+	} else if until, err := http.ParseTime(header.Get("Retry-After")); err == nil {
+		wait = time.Until(until)
+	}
+	if wait = min(wait, maxPause); wait <= 0 {
+		return refusal
+	}
+	refusal = fmt.Errorf("%w, and asks for a pause of %v", refusal, wait.Round(time.Second))
+	r.pauses.Store(base, pause{time.Now().Add(wait), refusal})
+	return refusal
+}
+
+// paused returns the refusal of a server whose pause has not ended.
+func (r *Reader) paused(base string) error {
+	if p, ok := r.pauses.Load(base); ok && time.Now().Before(p.(pause).until) {
+		return p.(pause).refusal
+	}
+	return nil
+}
