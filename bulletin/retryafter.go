@@ -19,11 +19,10 @@ type pause struct {
 
 // notePause returns a server's refusal, and remembers it if it came with a Retry-After.
 func (r *Reader) notePause(base string, header http.Header, refusal error) error {
-	var wait time.Duration
+	until, _ := http.ParseTime(header.Get("Retry-After")) // or long ago
+	wait := time.Until(until)
 	if seconds, err := strconv.ParseUint(header.Get("Retry-After"), 10, 32); err == nil {
 		wait = time.Duration(seconds) * time.Second
-	} else if until, err := http.ParseTime(header.Get("Retry-After")); err == nil {
-		wait = time.Until(until)
 	}
 	if wait = min(wait, maxPause); wait <= 0 {
 		return refusal

@@ -1,6 +1,7 @@
 package bulletin_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strings"
@@ -54,6 +55,10 @@ func TestAPauseIsReportedAndHoldsUpNoOtherServer(t *testing.T) {
 		if _, err := w.reader(1).Latest(t.Context()); !errors.Is(err, bulletin.ErrUnsure) || !strings.Contains(err.Error(), "pause of 10m") {
 			t.Error(err)
 		}
+		w.bad[1] = busyUntil(began.Add(time.Hour))
+		if _, err := w.reader(1).Latest(t.Context()); err == nil || strings.Contains(err.Error(), "pause") {
+			t.Errorf("with no Retry-After: %v", err)
+		}
 		if _, err := w.reader(2, 3, 4, 5, 6, 7).Wait(t.Context(), 0); err != nil || time.Since(began) > 5*time.Second {
 			t.Error(time.Since(began), err)
 		}
@@ -68,9 +73,11 @@ func TestASlipInTheProxySettingStopsEveryCall(t *testing.T) {
 			t.Errorf("with a transport of the caller's: %v", err)
 		}
 		reader = bulletin.NewReader(reader.Federation(), "http://127.0.0.1:1")
-		_, latest := reader.Latest(t.Context())
-		_, round := reader.Round(t.Context(), 0)
-		_, wait := reader.Wait(t.Context(), 0)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, latest := reader.Latest(ctx)
+		_, round := reader.Round(ctx, 0)
+		_, wait := reader.Wait(ctx, 0)
 		for _, err := range []error{latest, round, wait} {
 			if err == nil || !strings.HasPrefix(err.Error(), "HTTPS_PROXY is not") {
 				t.Error(err)

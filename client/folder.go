@@ -46,12 +46,35 @@ func OpenDir(path string) (*Dir, error) {
 }
 
 // ReadFile implements [Folder].
-func (d *Dir) ReadFile(name string) ([]byte, error) { return os.ReadFile(filepath.Join(d.path, name)) }
+func (d *Dir) ReadFile(name string) ([]byte, error) {
+	path, err := d.locate(name)
+	if err != nil {
+		return nil, err
+	}
+	return os.ReadFile(path)
+}
+
+// locate returns where a file is kept. It follows a symbolic link, or a write would leave the old
+// content at the link's target. A link that leads nowhere is not a missing file.
+func (d *Dir) locate(name string) (string, error) {
+	path := filepath.Join(d.path, name)
+	if _, notLink := os.Readlink(path); notLink != nil {
+		return path, nil
+	}
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", fmt.Errorf("%s is a link that leads nowhere (%v): mount its disk, or mend the link", path, err)
+	}
+	return target, nil
+}
 
 // WriteFile implements [Folder]. It overwrites the version that it replaces: an
 // old outbox would say which texts this client published.
 func (d *Dir) WriteFile(name string, data []byte) error {
-	path := filepath.Join(d.path, name)
+	path, err := d.locate(name)
+	if err != nil {
+		return err
+	}
 	return durable.Shred(path, func() error { return durable.WriteFile(path, data) })
 }
 

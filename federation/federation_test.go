@@ -8,6 +8,7 @@ import (
 	"flag"
 	"os"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -163,6 +164,14 @@ func TestInvitations(t *testing.T) {
 	if i, err := federation.ParseInvitation(" " + text[:70] + "\r\n" + text[70:] + "\n"); err != nil || i.String() != text {
 		t.Errorf("a wrapped invitation: %v", err)
 	}
+	for _, pasted := range []string{
+		text + ".", `"` + text + `"`, "<" + text + ">", "«\u00a0" + text + "\u00a0»", "\ufeffL" + text[1:], "> " + text[:70] + "\u200b\n> " + text[70:],
+		"Your link: (https://lanternwall1.example/#" + text + "),",
+	} {
+		if i, err := federation.ParseInvitation(pasted); err != nil || i.String() != text {
+			t.Errorf("%q: %v", pasted, err)
+		}
+	}
 	for i := range text {
 		typo := []byte(text)
 		typo[i] = 'a'
@@ -231,7 +240,8 @@ func FuzzParseInvitation(f *testing.F) {
 	f.Add(example().Invite(1).String())
 	f.Add(example().Replaced(1, 9).Invite(1).String())
 	f.Fuzz(func(t *testing.T, text string) {
-		if i, err := federation.ParseInvitation(text); err == nil && i.String() != strings.Join(strings.Fields(text), "") {
+		word := regexp.MustCompile(`[^\pL\p{Nd}]`).ReplaceAllString(strings.ToLower(text), "")
+		if i, err := federation.ParseInvitation(text); err == nil && !strings.HasSuffix(word, i.String()) {
 			t.Fatal("a second encoding")
 		}
 	})

@@ -14,6 +14,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
+
+	"github.com/lanternwall/lanternwall/internal/sys/textfile"
 )
 
 // MaxFile is more than the size of any valid federation file, in bytes.
@@ -289,6 +291,7 @@ func decode(data []byte, format string, file any) error {
 	if len(data) > MaxFile {
 		return errors.New("it is too large")
 	}
+	data = textfile.Decode(data)
 	if err := checkLimits(data); err != nil {
 		return err
 	}

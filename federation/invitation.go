@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -80,10 +81,15 @@ func (i *Invitation) String() string {
 func (i *Invitation) Link(page string) string { return page + "#" + i.String() }
 
 // ParseInvitation reads what [Invitation.String] or [Invitation.Link] wrote. It
-// ignores white space, which mail programs add.
+// ignores case, and all but letters and digits: mail programs and people add spaces, quotes and full stops.
 func ParseInvitation(text string) (*Invitation, error) {
-	text = strings.Join(strings.Fields(text), "")
-	text = text[strings.LastIndexByte(text, '#')+1:]
+	text = strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, text)
+	text = text[max(0, strings.LastIndex(text, invitationPrefix)):] // the encoding has no 1
 	encoded, ok := strings.CutPrefix(text, invitationPrefix)
 	if !ok {
 		return nil, errors.New("that is not an invitation; paste the long word from your newsroom that begins with " + invitationPrefix)

@@ -63,23 +63,28 @@ func (r *Round) verify(fed *federation.Federation, check linesVerifier) ([]int, 
 	if err := r.check(); err != nil {
 		return nil, err
 	}
-	body, lines, err := splitCheckpoint(r.Checkpoint)
+	return verifyCheckpoint(fed, r.Number, r.checkpointBody(fed, r.Proof), r.Checkpoint, check)
+}
+
+// verifyCheckpoint checks that a round's checkpoint has the body that it should, and is co-signed.
+func verifyCheckpoint(fed *federation.Federation, number uint64, want, checkpoint []byte, check linesVerifier) ([]int, error) {
+	body, lines, err := splitCheckpoint(checkpoint)
 	if err != nil {
 		return nil, err
 	}
 	if origin(body) != fed.Origin() {
 		return nil, ErrOtherFederation
 	}
-	if !slices.Equal(body, r.checkpointBody(fed, r.Proof)) {
+	if !slices.Equal(body, want) {
 		return nil, fmt.Errorf("round %d is not the one that its checkpoint covers; if the federation has changed, use a newer copy of its file",
-			r.Number)
+			number)
 	}
 	signers := signersOf(lines)
 	if len(signers) < federation.Quorum {
-		return nil, fmt.Errorf("round %d has %d co-signers, and needs %d", r.Number, len(signers), federation.Quorum)
+		return nil, fmt.Errorf("round %d has %d co-signers, and needs %d", number, len(signers), federation.Quorum)
 	}
 	for _, server := range signers {
-		if err := check(fed.At(r.Number), server, body, lines[server-1]); err != nil {
+		if err := check(fed.At(number), server, body, lines[server-1]); err != nil {
 			return nil, err
 		}
 	}

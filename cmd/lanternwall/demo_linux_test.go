@@ -223,7 +223,7 @@ func TestDemoFromPostToMirror(t *testing.T) {
 	// With every server gone, saved rounds still verify and the mirror still serves. It cannot know that it has the newest.
 	term.run(false, "cannot read the bulletin", "read", fed)
 	term.run(true, `(?s)`+shown+`.*`+shown+`.*Verified`, "verify", fed, "all.json", "one.bin")
-	term.run(false, "does NOT verify", "verify", fed, "forged.json")
+	term.run(false, "do not rely on it", "verify", fed, "forged.json")
 	term.run(false, "does NOT verify", "verify", fed, "empty")
 	term.run(false, "another federation", "verify", "--federation=other.toml", "all.json")
 	term.run(false, "another federation", "mirror", "--federation=other.toml", "--dir", "copy")

@@ -5,14 +5,9 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-)
 
-// decoded reads text as an editor saved it: in UTF-8, or as its byte-order mark says.
-func decoded(r io.Reader) io.Reader {
-	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
-}
+	"github.com/lanternwall/lanternwall/internal/sys/textfile"
+)
 
 // argumentOrInput returns the argument if there is one. If not, it returns what atPrompt gets from a
 // terminal, or all of any other input. Both keep the text out of the shell's history and the list of processes.
@@ -23,7 +18,7 @@ func argumentOrInput(cmd *cobra.Command, args []string, atPrompt func(context.Co
 		return atPrompt(cmd.Context())
 	}
 	text, err := unlessInterrupted(cmd.Context(), func() ([]byte, error) {
-		return io.ReadAll(io.LimitReader(decoded(cmd.InOrStdin()), maxInput+1))
+		return io.ReadAll(io.LimitReader(textfile.Reader(cmd.InOrStdin()), maxInput+1))
 	})
 	if len(text) > maxInput {
 		return "", errTooMuchInput

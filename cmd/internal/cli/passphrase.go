@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/internal/sys/textfile"
 )
 
 // unlock calls open, and again with a passphrase if the folder needs one.
@@ -79,8 +79,7 @@ func readPassphrase(file string) (passphrase, undecoded string, err error) {
 	if err != nil {
 		return "", "", fmt.Errorf("cannot read the passphrase: %w", err)
 	}
-	text, _ := io.ReadAll(decoded(bytes.NewReader(saved))) // which cannot fail
-	if passphrase = strings.TrimRight(string(text), "\r\n"); passphrase == "" {
+	if passphrase = strings.TrimRight(string(textfile.Decode(saved)), "\r\n"); passphrase == "" {
 		return "", "", errors.New("the passphrase is empty: give one")
 	}
 	return passphrase, strings.TrimRight(string(saved), "\r\n"), nil

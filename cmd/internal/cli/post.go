@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternwall/lanternwall/internal/sys/textfile"
 	"github.com/lanternwall/lanternwall/internal/ui/page"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/record"
@@ -138,7 +139,7 @@ func describeKept(c sanitize.Changes) string {
 func askAboutKept(cmd *cobra.Command) func(text, why string) (page.Decision, error) {
 	const prompt = "Type send or erase, or press Enter to keep it: "
 	decisions := map[string]page.Decision{"send": page.SendAgain, "erase": page.Erase, "": page.Keep}
-	input := bufio.NewReader(decoded(cmd.InOrStdin()))
+	input := bufio.NewReader(textfile.Reader(cmd.InOrStdin()))
 	return func(text, why string) (page.Decision, error) {
 		fmt.Fprintf(cmd.OutOrStdout(), "%s\n%s\n", text, why)
 		for atTerminal() {

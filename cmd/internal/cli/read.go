@@ -155,6 +155,17 @@ func RateLimitErrors(report func(url string, err error)) func(string, error) {
 	}
 }
 
+func headline(s record.Summary) string {
+	title := fmt.Sprintf("Round %d, %s", s.Number, s.Closed.UTC().Format("2006-01-02 15:04:05 UTC"))
+	switch {
+	case s.Outcome != record.Published:
+		return fmt.Sprintf("%s: aborted (%s)", title, s.Outcome.Reason())
+	case s.Posts == 1:
+		return fmt.Sprintf("%s: 1 post from a crowd of %d", title, s.Participants)
+	}
+	return fmt.Sprintf("%s: %d posts from a crowd of %d", title, s.Posts, s.Participants)
+}
+
 func printRound(w io.Writer, r *record.Round, asJSON bool) error {
 	if asJSON {
 		b, err := r.MarshalJSON()
@@ -164,15 +175,7 @@ func printRound(w io.Writer, r *record.Round, asJSON bool) error {
 		return err
 	}
 	var b bytes.Buffer
-	fmt.Fprintf(&b, "Round %d, %s: ", r.Number, r.Closed.UTC().Format("2006-01-02 15:04:05 UTC"))
-	switch {
-	case r.Outcome != record.Published:
-		fmt.Fprintf(&b, "aborted (%s)", r.Outcome.Reason())
-	case len(r.Posts) == 1:
-		fmt.Fprintf(&b, "1 post from a crowd of %d", r.Participants)
-	default:
-		fmt.Fprintf(&b, "%d posts from a crowd of %d", len(r.Posts), r.Participants)
-	}
+	b.WriteString(headline(record.Summary{Number: r.Number, Outcome: r.Outcome, Closed: r.Closed, Participants: r.Participants, Posts: len(r.Posts)}))
 	if r.Outcome == record.Published && r.Unrecovered > 0 {
 		fmt.Fprintf(&b, ", %d more to be sent again", r.Unrecovered)
 	}

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/transparency-dev/formats/proof"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/record"
@@ -17,6 +20,7 @@ func FuzzSavedRounds(f *testing.F) {
 	signed := recordtest.New(fed).Publish("a post", "another")
 	line, _ := signed.MarshalJSON()
 	f.Add(signed.Bytes())
+	f.Add(tlogProof(fed, signed))
 	f.Add(slices.Concat(line, []byte("\n"), line))
 	path := filepath.Join(f.TempDir(), "saved")
 	f.Fuzz(func(t *testing.T, file []byte) {
@@ -27,6 +31,13 @@ func FuzzSavedRounds(f *testing.F) {
 			_, err := r.Verify(fed.Federation)
 			if err == nil && r.Digest(fed.Federation) != signed.Digest(fed.Federation) {
 				t.Error("a forgery")
+			}
+			return err
+		}, func(p *proof.TLogProof) error {
+			rounds++
+			err := verifyProof(io.Discard, fed.Federation, history{}, p)
+			if err == nil && !slices.Equal(p.ExtraData, signed.Leaf(fed.Federation)) {
+				t.Error("a forged leaf")
 			}
 			return err
 		})

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/crypto/argon2"
 	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
@@ -61,7 +62,7 @@ type Identity struct {
 }
 
 // Seal encrypts the identity under a passphrase. With an empty passphrase, the encryption only
-// detects corruption.
+// detects corruption. A passphrase is taken in NFC, because keyboards differ in how they write an accent.
 func (id *Identity) Seal(passphrase string) []byte {
 	var b cryptobyte.Builder
 	b.AddBytes(id.Federation[:])
@@ -76,7 +77,7 @@ func (id *Identity) Seal(passphrase string) []byte {
 	header := make([]byte, 2+saltSize)
 	header[0], header[1] = identityVersion, uint8(min(len(passphrase), 1))
 	rand.Read(header[2:])
-	return identityCipher(header, passphrase).Seal(slices.Clone(header), nil, b.BytesOrPanic(), header)
+	return identityCipher(header, norm.NFC.String(passphrase)).Seal(slices.Clone(header), nil, b.BytesOrPanic(), header)
 }
 
 func addString(b *cryptobyte.Builder, s string) {
@@ -95,13 +96,16 @@ func OpenIdentity(file []byte, passphrase string) (*Identity, error) {
 	if !locked && passphrase != "" {
 		return nil, errors.New("the folder has no passphrase: leave it out, or set one with lanternwall lock")
 	}
-	plain, err := identityCipher(header, passphrase).Open(nil, nil, file[len(header):], header)
-	if err != nil && locked {
-		return nil, ErrPassphrase
-	} else if err != nil {
-		return nil, errIdentity
+	// An earlier release sealed with the passphrase in whichever form it came.
+	for _, form := range slices.Compact([]string{norm.NFC.String(passphrase), passphrase, norm.NFD.String(passphrase)}) {
+		if plain, err := identityCipher(header, form).Open(nil, nil, file[len(header):], header); err == nil {
+			return parseIdentity(plain)
+		}
 	}
-	return parseIdentity(plain)
+	if locked {
+		return nil, ErrPassphrase
+	}
+	return nil, errIdentity
 }
 
 func parseIdentity(s cryptobyte.String) (*Identity, error) {
