@@ -15,14 +15,14 @@ import (
 // unlock calls open, and again with a passphrase if the folder needs one.
 func (f *clientFlags) unlock(ctx context.Context, open func(passphrase string) error) error {
 	if f.passphraseFile != "" {
-		passphrase, undecoded, err := readPassphrase(f.passphraseFile)
+		passphrase, verbatim, err := readPassphrase(f.passphraseFile)
 		if err != nil {
 			return err
 		}
-		if err := open(passphrase); !errors.Is(err, client.ErrPassphrase) || undecoded == passphrase {
+		if err := open(passphrase); !errors.Is(err, client.ErrPassphrase) || verbatim == passphrase {
 			return err
 		}
-		return open(undecoded) // an earlier release locked folders with a file's byte-order mark
+		return open(verbatim) // an earlier release locked folders with a file's byte-order mark and spaces
 	}
 	err := open("")
 	for errors.Is(err, client.ErrLocked) || errors.Is(err, client.ErrPassphrase) {
@@ -74,12 +74,12 @@ func askPassphrase(ctx context.Context, prompt string) (string, error) {
 	}
 }
 
-func readPassphrase(file string) (passphrase, undecoded string, err error) {
+func readPassphrase(file string) (passphrase, verbatim string, err error) {
 	saved, err := os.ReadFile(file)
 	if err != nil {
 		return "", "", fmt.Errorf("cannot read the passphrase: %w", err)
 	}
-	if passphrase = strings.TrimRight(string(textfile.Decode(saved)), "\r\n"); passphrase == "" {
+	if passphrase = strings.TrimSpace(string(textfile.Decode(saved))); passphrase == "" {
 		return "", "", errors.New("the passphrase is empty: give one")
 	}
 	return passphrase, strings.TrimRight(string(saved), "\r\n"), nil

@@ -50,6 +50,7 @@ var asWindowsSaves = map[string]func([]byte) []byte{
 	"a mark and CRLF": func(b []byte) []byte {
 		return append([]byte("\ufeff"), bytes.ReplaceAll(b, []byte("\n"), []byte("\r\n"))...)
 	},
+	"blanks at the end": func(b []byte) []byte { return append(b, " \r\n\r\n"...) },
 	"UTF-16": func(b []byte) []byte {
 		return must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(b))
 	},
@@ -102,7 +103,7 @@ func TestAnOldFederationFileIsNotTakenForAForgery(t *testing.T) {
 	}
 }
 
-func TestAByteOrderMarkIsNoPartOfAPassphrase(t *testing.T) {
+func TestWhatAnEditorAddsIsNoPartOfAPassphrase(t *testing.T) {
 	slowtest.Mark(t)
 	const passphrase = "cedar stone river lamp"
 	fed, plain := federationtest.New(federationtest.Options{}), saved(t, []byte(passphrase))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -162,7 +163,7 @@ func eachSavedRound(path string, use func(*record.Round) error, useProof func(*p
 	if first[0] == 'c' { // as in c2sp.org
 		b, err := io.ReadAll(io.LimitReader(in, maxProof))
 		var p proof.TLogProof
-		if err = cmp.Or(err, p.Unmarshal(b)); err != nil {
+		if err = cmp.Or(err, p.Unmarshal(bytes.TrimSpace(b))); err != nil {
 			return err
 		}
 		return useProof(&p)
