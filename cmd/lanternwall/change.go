@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
+	"github.com/lanternwall/lanternwall/internal/sys/shell"
 )
 
 func applyCommand() *cobra.Command {
@@ -34,7 +35,7 @@ Have an operator read you the fingerprint of the present era, from "lanternwall 
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "\nStart this server with: lanternwall server --home %s\nThen send %s to the operators, and read them its fingerprint:\n%s\n",
-			*home, filepath.Join(*home, operator.CardFile), card.Fingerprint())
+			shell.Quote(*home), filepath.Join(*home, operator.CardFile), card.Fingerprint())
 		return err
 	}
 	return cmd

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/demo"
+	"github.com/lanternwall/lanternwall/internal/sys/shell"
 )
 
 func demoCommand() *cobra.Command {
@@ -38,7 +39,7 @@ client's folder is DIR/client.`,
 		}
 		ctx, stop := context.WithCancel(cmd.Context())
 		defer stop()
-		o.Command, o.Out = os.Args[0], cmd.OutOrStdout()
+		o.Command, o.Out = shell.Quote(os.Args[0]), cmd.OutOrStdout()
 		if builtByGoRun(o.Program) {
 			o.Command = "go run ./cmd/lanternwall"
 			go stopWithParent(ctx, stop)

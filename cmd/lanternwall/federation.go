@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/shell"
 )
 
 func federationCommand() *cobra.Command {
@@ -147,7 +148,7 @@ differ from the file already installed. Of two versions it keeps the newer.`,
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "\nThis is server %d of %s. Start it, or restart it, with: lanternwall server --home %s\n",
-			n, fed.Name, *home)
+			n, fed.Name, shell.Quote(*home))
 		return err
 	}
 	return cmd

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
+	"github.com/lanternwall/lanternwall/internal/sys/shell"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 )
 
@@ -160,7 +161,7 @@ func (p *participant) printProgress(v reply) {
 
 func (p *participant) printNextStep() {
 	fmt.Fprintf(p.Out, "\nAll seven have confirmed. This is server %d of %s. Start it with: lanternwall server --home %s\n",
-		p.number, sanitize.Text(p.fed.Name), p.Home)
+		p.number, sanitize.Text(p.fed.Name), shell.Quote(p.Home))
 }
 
 // fatalError returns an error if the ceremony cannot go on for whoever was given v.

@@ -3,7 +3,8 @@ package demo
 import (
 	"fmt"
 	"path/filepath"
-	"strings"
+
+	"github.com/lanternwall/lanternwall/internal/sys/shell"
 )
 
 func (d *demo) printInstructions(a demoURLs) {
@@ -37,15 +38,7 @@ Then try to break it:
 
 All the keys are on this machine, so nothing here is anonymous. Press Ctrl-C to stop.
 `, d.Period, a.Client, a.Bulletin, d.Command,
-		shellQuote(filepath.Join(d.Dir, clientDir)), shellQuote(filepath.Join(d.Dir, federationFile)),
-		shellQuote(d.net.Home(1)),
-		d.net.Server(6).PID(), d.net.Server(7).PID(), d.net.Server(5).PID(), shellQuote(d.net.Home(5)), inBrowser)
-}
-
-// shellQuote makes a path one word for a shell.
-func shellQuote(path string) string {
-	if !strings.ContainsAny(path, " \t'\"$&;()<>|*?`#!") {
-		return path
-	}
-	return "'" + strings.ReplaceAll(path, "'", `'\''`) + "'"
+		shell.Quote(filepath.Join(d.Dir, clientDir)), shell.Quote(filepath.Join(d.Dir, federationFile)),
+		shell.Quote(d.net.Home(1)),
+		d.net.Server(6).PID(), d.net.Server(7).PID(), d.net.Server(5).PID(), shell.Quote(d.net.Home(5)), inBrowser)
 }
