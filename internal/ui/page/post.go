@@ -18,6 +18,7 @@ import (
 	"sync"
 
 	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/internal/sys/shell"
 	"github.com/lanternwall/lanternwall/internal/ui/page/view"
 )
 
@@ -267,7 +268,7 @@ type apiClient struct {
 // and another user may have taken the port, so whoever listens must prove that they
 // know the secret before they are sent anything.
 func connect(ctx context.Context, dir string) (*apiClient, error) {
-	none := fmt.Errorf("no client is running in %s: start one with lanternwall client, and leave it running", dir)
+	none := fmt.Errorf("no client is running in that folder: start one with `lanternwall client --home %s`, and leave it running", shell.Quote(dir))
 	file, _ := os.ReadFile(filepath.Join(dir, addressFile))
 	u, err := url.Parse(strings.TrimSpace(string(file)))
 	if err != nil {
