@@ -28,6 +28,11 @@ func (a *Archive) View(n uint64, use func(encoded *io.SectionReader) error) erro
 	return use(io.NewSectionReader(bytes.NewReader(b), 0, int64(len(b))))
 }
 
+// ViewEvidence is View for a caller that passes on no post. A server allows it while it holds its texts back.
+func (a *Archive) ViewEvidence(n uint64, use func(encoded *io.SectionReader) error) error {
+	return a.View(n, use)
+}
+
 // viewOnDisk calls use only if round n is intact.
 func (a *Archive) viewOnDisk(n uint64, use func(*io.SectionReader) error) (intact bool, err error) {
 	a.rewriteMu.RLock()

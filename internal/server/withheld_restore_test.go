@@ -91,6 +91,10 @@ func TestARestoredServerNeverServesWhatItHadWithheld(t *testing.T) {
 	if status := wantNoText(t, g, place.Round); status != http.StatusServiceUnavailable || !g.onDisk(1, []byte(unlawful)) {
 		t.Errorf("before it could know, the server said %d", status)
 	}
+	proof := must.Get(http.Get(fmt.Sprintf("%s/api/v1/rounds/%d.tlog-proof", g.fed.Server(1).URL, place.Round)))
+	if proof.Body.Close(); proof.StatusCode != http.StatusOK {
+		t.Errorf("its operator cannot compare the round with a mirror's: %s", proof.Status)
+	}
 	conn := g.dial(1, s.key)
 	defer conn.Close()
 	conn.Send(&wire.WantTexts{Round: place.Round})

@@ -87,7 +87,11 @@ func (s *site) apiRound(r *http.Request) (reply, error) {
 	case "", "json":
 		return s.storedReply(n, jsonType, cache, jsonContent)
 	}
-	round, err := s.round(n, nil)
+	var round *storedRound
+	err := s.archive.ViewEvidence(n, func(encoded *io.SectionReader) (err error) {
+		round, err = scanRound(encoded, nil)
+		return err
+	})
 	switch {
 	case err != nil:
 		return reply{}, err

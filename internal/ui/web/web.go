@@ -27,6 +27,7 @@ type Archive interface {
 	NextRound() uint64
 	Wait(ctx context.Context, n uint64) error
 	View(n uint64, use func(encoded *io.SectionReader) error) error
+	ViewEvidence(n uint64, use func(encoded *io.SectionReader) error) error
 	ReadAt(n uint64, p []byte, offset int64) error
 	Revision() uint64
 	Rewritten(n uint64) time.Time
