@@ -25,6 +25,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
+	"github.com/lanternwall/lanternwall/internal/ui/page"
 )
 
 // A terminal runs real commands in one folder, as a person would.
@@ -178,7 +179,10 @@ func TestDemoFromPostToMirror(t *testing.T) {
 	follower := term.start("lanternwall", "read", fed, "--follow")
 	mirror := term.start("lanternwall", "mirror", fed, "--dir", "copy", "--listen", "127.0.0.1:0")
 	mirrorURL := term.await(mirror, `http://\S+/`)[0]
-	term.run(true, "published in round", "post", "--home", "d/client", text)
+	// The command would clean this text. Another program need not.
+	if err := page.Post(t.Context(), page.Request{Dir: term.path("d/client"), Text: text, Progress: func(string) {}}); err != nil {
+		t.Fatal(err)
+	}
 	number := term.await(follower, `Round (\d+),.*\n  `+shown)[1]
 	term.until("the mirror", func() bool { return strings.Contains(download(mirrorURL), "hello") })
 
