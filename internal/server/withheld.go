@@ -82,28 +82,37 @@ func (w *withholder) mayServe() bool {
 
 // run submits each change to the operator's list, until ctx ends.
 func (w *withholder) run(ctx context.Context) {
-	var round uint64
-	submitted := map[ledger.Withholding]bool{} // in that round; the log drops what is over the quota
+	queue := withholdingQueue{self: w.self}
 	for wait.Sleep(ctx, ledgerPollInterval) {
 		unlogged := w.learn()
 		var due []ledger.Withholding
-		w.replica.View(func(l *ledger.Ledger) {
-			if l.NextToClose() != round {
-				round = l.NextToClose()
-				clear(submitted)
-			}
-			for place, e := range unlogged {
-				s := ledger.Withholding{Round: place.Round, Post: place.Post, Serial: e.Serial, Reason: e.Reason}
-				_, refusal := l.Check(ledger.Signed{From: w.self, Statement: s})
-				if refusal == nil && !submitted[s] && len(submitted) < ledger.WithholdingsPerRound {
-					submitted[s], due = true, append(due, s)
-				}
-			}
-		})
+		w.replica.View(func(l *ledger.Ledger) { due = queue.due(l, unlogged) })
 		for _, s := range due {
 			w.log.SignAndSubmit(s)
 		}
 	}
+}
+
+// A withholdingQueue keeps a server's Withholdings within the ledger's quota. The log drops any beyond that.
+type withholdingQueue struct {
+	self      int
+	round     uint64
+	submitted map[ledger.Withholding]bool // in that round
+}
+
+// due returns the statements to submit now.
+func (q *withholdingQueue) due(l *ledger.Ledger, unlogged withhold.List) (due []ledger.Withholding) {
+	if q.submitted == nil || q.round != l.NextToClose() {
+		q.round, q.submitted = l.NextToClose(), map[ledger.Withholding]bool{}
+	}
+	for place, e := range unlogged {
+		s := ledger.Withholding{Round: place.Round, Post: place.Post, Serial: e.Serial, Reason: e.Reason}
+		_, refusal := l.Check(ledger.Signed{From: q.self, Statement: s})
+		if refusal == nil && !q.submitted[s] && len(q.submitted) < ledger.WithholdingsPerRound {
+			q.submitted[s], due = true, append(due, s)
+		}
+	}
+	return due
 }
 
 // A servedArchive is the archive as others may read it. It has no round until [withholder.mayServe].

@@ -170,3 +170,20 @@ func TestMembersInBadStandingDisconnectNoOther(t *testing.T) {
 		t.Errorf("%d copies of 8 MB are held", asking.Load())
 	}
 }
+
+func TestOnlyPostsAreHeldBackUntilTheServerKnowsWhatItWithholds(t *testing.T) {
+	u := senderWithOldRound(t, 1)
+	ended, end := context.WithCancel(t.Context())
+	end()
+	for _, knows := range []bool{false, true} {
+		u.mayServeTexts = func() bool { return knows }
+		for _, detail := range []wire.Detail{wire.NoDetail, wire.Digests, wire.Posts} {
+			taken := make(chan int, 1)
+			s := &session{conn: stuckConn{ctx: ended, taken: taken}, slot: &slot{clientState: newClientState()}}
+			u.sendNext(t.Context(), s, &update.Follower{Follow: wire.Follow{Detail: detail}})
+			if sent := len(taken) == 1; sent != (knows || detail != wire.Posts) {
+				t.Errorf("knows: %v, detail %v, sent: %v", knows, detail, sent)
+			}
+		}
+	}
+}
