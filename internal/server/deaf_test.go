@@ -34,6 +34,10 @@ func TestStatusNamesAServerThatNobodyCanConnectTo(t *testing.T) {
 		return config
 	}
 	g.start(allServers...)
+	for _, n := range []int{2, 3, 4} { // they do not hear server 1, so the founding waits
+		g.waitUntil("a server waits for server 1", func() bool { return g.advises(n, "waits for server 1 (") })
+		must.Get(operator.Resume(t.Context(), g.Home(n), "none"))
+	}
 	both := func(want bool) func() bool {
 		return func() bool {
 			return g.advises(1, "do not get through to this one") == want && g.advises(2, "does not answer at its address") == want
