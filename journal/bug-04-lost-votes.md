@@ -1,5 +1,7 @@
 # A wiped server voted again on a block that the others could decide alone
 
+What this left open is mended, and its rule replaced: see [bug 310](bug-310-needed-lost-vote.md).
+
 ## How it showed
 
 The review of b1f8cdc found it.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/drill/run"
 	"github.com/lanternwall/lanternwall/drill/workload"
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
@@ -26,7 +27,11 @@ func (k *keeper) giveWord(ctx context.Context, timeline *run.Timeline) {
 	for err == nil && wait.Sleep(ctx, time.Second) {
 		holder := k.holder()
 		s, _ := operator.PrivatePort(holder.private).Status(ctx)
-		if s != nil && s.Waiting != nil && !slices.ContainsFunc(s.Waiting.Missing, well) {
+		if s == nil || s.Waiting == nil || slices.ContainsFunc(s.Waiting.Missing, well) {
+			continue
+		}
+		// A server that has lost its votes is needed only while two others are out.
+		if s.Waiting.Cause != health.WaitsForVotes || len(s.Waiting.Missing) >= federation.Faulty {
 			operator.Resume(ctx, holder.home, health.NewestRound(timeline.NextRound())) // refused while either is behind
 		}
 	}

@@ -39,6 +39,8 @@ type chain struct {
 	state      sm.State // belongs to the writer
 
 	endorsements keptEndorsements // any goroutine may change them
+	nonces       *nonces
+	loss         loss // empty unless the server is lost; belongs to Run
 
 	advanced wait.Signal // is broadcast at each new head
 
@@ -85,7 +87,8 @@ func newChain(cfg Config, app App) (*chain, error) {
 		return nil, err
 	}
 	return &chain{cfg: cfg, app: app, chainID: state.ChainID, validators: state.Validators.Copy(),
-		disk: &disk{dir: cfg.Dir, earlier: cfg.Earlier}, progress: progress{cfg: &cfg}, state: state}, nil
+		disk: &disk{dir: cfg.Dir, earlier: cfg.Earlier}, progress: progress{cfg: &cfg}, state: state,
+		nonces: newNonces()}, nil
 }
 
 func (c *chain) head() head {
@@ -167,7 +170,9 @@ func (c *chain) load() error {
 		c.damaged("votes that this server had saved are missing from engine/wal")
 	}
 	if c.progress.lost.Load() {
-		c.wal.dropLocksWithoutBlocks()
+		if err := c.recallVotes(); err != nil {
+			return fmt.Errorf("cannot read the copy of this server's votes: %w", err)
+		}
 	}
 	if h := c.state.LastBlockHeight; from == nil || h > from.state.LastBlockHeight && h%c.cfg.SnapshotEvery == 0 {
 		c.takeSnapshot(c.head().commit)
@@ -231,7 +236,7 @@ func (c *chain) flush() error {
 }
 
 func (c *chain) advance(d *decidedBlock, next sm.State) {
-	c.app.Apply(Block{Height: d.block.Height, Time: d.block.Time, Statements: d.block.Txs.ToSliceOfBytes()})
+	c.app.Apply(Block{Height: d.block.Height, Time: d.block.Time, Statements: c.nonces.strip(d.block.Txs.ToSliceOfBytes())})
 	if d.block.Time.Sub(c.state.LastBlockTime) >= minPause {
 		c.landmarks.add(landmark{d.block.Header, d.commit})
 	}

@@ -146,16 +146,14 @@ type snapshotInfo struct {
 type report struct {
 	voting    bool           // its engine is running
 	lost      bool           // it is not voting, and knows that it has lost votes
-	failing   bool           // it is not voting, and cannot write to its disk
 	commit    *types.Commit  // of its newest block, which proves its height
 	snapshots []snapshotInfo // oldest first
 }
 
-// The first byte of a report is votingFlag alone, or any of the others.
+// The first byte of a report is zero or one of these.
 const (
 	votingFlag = 1 << iota
 	lostFlag
-	failingFlag
 )
 
 func (r *report) height() int64 {
@@ -169,10 +167,7 @@ func (r *report) bytes() []byte {
 	var b cryptobyte.Builder
 	var flags uint8
 	if r.lost {
-		flags |= lostFlag
-	}
-	if r.failing {
-		flags |= failingFlag
+		flags = lostFlag
 	}
 	if r.voting {
 		flags = votingFlag
@@ -189,10 +184,10 @@ func parseReport(b []byte) (r report, err error) {
 	s := cryptobyte.String(b)
 	var flags uint8
 	var commit []byte
-	if !s.ReadUint8(&flags) || flags != votingFlag && flags&^(lostFlag|failingFlag) != 0 || !readField(&s, &commit) {
+	if !s.ReadUint8(&flags) || flags > lostFlag || !readField(&s, &commit) {
 		return r, errMalformed
 	}
-	r.voting, r.lost, r.failing = flags == votingFlag, flags&lostFlag != 0, flags&failingFlag != 0
+	r.voting, r.lost = flags == votingFlag, flags == lostFlag
 	for last := int64(-1); !s.Empty(); {
 		var o snapshotInfo
 		// Heights must rise, or one liar could count as three sources of a snapshot.

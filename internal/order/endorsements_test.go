@@ -129,7 +129,7 @@ func TestAnOldHolderReleasesNoMarkedServer(t *testing.T) {
 func TestFiveHomesFromBackupsFollowNoOldLog(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	c, restored := markedCluster(t, 0), without(all, 1, 2)
+	c, restored := markedCluster(t), without(all, 1, 2)
 	c.stop(1, 2)
 	for range 4 {
 		c.commit(restored...)

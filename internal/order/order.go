@@ -6,7 +6,7 @@
 // surrounds them is ours, because the stock node cannot recover unaided: the mempool (pool.go), the
 // links between servers (network.go), the committed blocks (chain.go), the files (disk.go), the record
 // of our votes (wal.go, resume.go), catching up (catchup.go, landmarks.go, trail.go,
-// endorsements.go), and when a server that starts may sign (start.go, progress.go, word.go).
+// endorsements.go), and when a server that starts may sign (start.go, progress.go, loss.go, nonces.go, word.go).
 //
 // The terms here are CometBFT's. A server is a validator, and a statement is a transaction. A
 // height is a block's number. A round is one attempt to decide one height, with a proposal,
@@ -96,9 +96,8 @@ type Config struct {
 	Permit string
 	// Mark, if set, is a file in which the Log keeps the height that it has saved, and the step at
 	// which it last signed. It should be where a loss or an old copy of Dir does not reach.
+	// A second copy of its votes is beside it: see [VotesCopy]. It signs nothing that it cannot save to both.
 	Mark string
-	// Patience is how long a server that has lost votes gives the others to decide without it.
-	Patience time.Duration
 	// Warm says that this process took part in an earlier log. So it has forgotten no vote in this one,
 	// and need not wait for missing servers.
 	Warm bool
@@ -118,8 +117,8 @@ type Config struct {
 	// Lied, if set, is called for each reply that no honest server would give.
 	Lied func(peer int)
 	// SignedTwice, if set, is called with a server that signed two different votes or proposals at
-	// one step, once for each height. An honest server can do so too, at the one height at which it
-	// comes back with a lost or an old disk.
+	// one step, once for each height. An honest server can do so too, if its whole machine was rolled
+	// back, or it has lost its votes and goes on by its operator's word.
 	SignedTwice func(server int)
 	// Damaged, if set, is called as Run starts, for each corruption in Dir that no crash can have
 	// caused. The Log repairs its files by catching up.

@@ -138,6 +138,9 @@ func TestChaos(t *testing.T) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	c := newCluster(t, time.Duration(random.IntN(3))*10*time.Millisecond)
 	t.Logf("seed %d, round trip %v", seed, c.roundTrip)
+	for i := range c.configs {
+		c.configs[i].Mark = c.dir(i+1) + ".mark"
+	}
 	live := all[:5]
 	c.start(live...)
 	c.commit(live...)

@@ -26,12 +26,11 @@ const lostFile = "lost"
 type progress struct {
 	cfg  *Config
 	lost atomic.Bool // any goroutine may read it
-	// forgotten is the last height that lost votes can have been for. It is unknown until enough peers report.
+	// forgotten is the last height that lost votes can have been for. It is unknown until the server may sign.
 	forgotten int64
 
 	marked      [2]mark // the file's two slots
 	currentForm bool    // the file has slots of slotSize
-	markFailed  bool
 	permitUsed  bool
 }
 
@@ -138,22 +137,18 @@ func (p *progress) saved(height int64) error {
 	p.permitUsed = true
 	// What a server fetches after it has lost its mark says nothing of how far it had got.
 	if !p.lost.Load() || p.reached() > 0 {
-		p.raise(mark{height: height})
+		return p.raise(mark{height: height})
 	}
 	return nil
 }
 
 // raise marks what is already durable in the folder, so that no crash leaves the mark ahead of it.
-func (p *progress) raise(m mark) {
+// A server must not go on if that fails, or it would later believe a mark that is too low.
+func (p *progress) raise(m mark) error {
 	if m = m.merge(p.newest()); p.cfg.Mark == "" || m == p.newest() {
-		return
+		return nil
 	}
-	err := p.writeMark(m)
-	if err != nil && !p.markFailed {
-		p.cfg.Logger.Warn("cannot mark this server's progress, so it could not tell if its data were replaced "+
-			"by an old copy: let it write that file", "where", p.cfg.Mark, "err", err)
-	}
-	p.markFailed = err != nil
+	return p.writeMark(m)
 }
 
 func (p *progress) writeMark(m mark) error {

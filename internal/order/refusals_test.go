@@ -202,8 +202,7 @@ func TestMalformedRequestsAndReports(t *testing.T) {
 	for name, b := range map[string][]byte{
 		"nothing":         {},
 		"voting twice":    append([]byte{3}, new(report).bytes()[1:]...),
-		"voting, failing": append([]byte{5}, new(report).bytes()[1:]...),
-		"an unknown flag": append([]byte{8}, new(report).bytes()[1:]...),
+		"an unknown flag": append([]byte{4}, new(report).bytes()[1:]...),
 		"an offer twice":  (&report{snapshots: []snapshotInfo{{height: 1}, {height: 1}}}).bytes(),
 		"too many offers": many.bytes(),
 	} {

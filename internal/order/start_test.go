@@ -14,17 +14,15 @@ import (
 
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 func TestWhenAStartingServerMaySign(t *testing.T) {
-	const patience = time.Minute
-	// Each peer is voting, starting with a sound disk, or starting with a lost one. A capital cannot write.
+	// Each peer is voting, starting with a sound disk, or starting with a lost one.
 	at := func(height int64, peers string) (reports []peerReport) {
 		for i, p := range peers {
-			r := report{voting: p == 'v', lost: p == 'l' || p == 'L', failing: p < 'a', commit: &types.Commit{Height: height}}
+			r := report{voting: p == 'v', lost: p == 'l', commit: &types.Commit{Height: height}}
 			reports = append(reports, peerReport{report: r, peer: i + 1})
 		}
 		return reports
@@ -35,41 +33,39 @@ func TestWhenAStartingServerMaySign(t *testing.T) {
 		signsAfter time.Duration
 		obstacle   error // until then
 	}{
-		"the others decided a block":      {start{lost: true, tip: 9, height: 10, reports: at(10, "vvvvvv")}, 0, nil},
-		"a restart":                       {start{tip: 9, height: 9, reports: at(9, "vvvvvv")}, maxSigningDelay, errOthersFirst},
-		"a restart, and needed":           {start{tip: 9, height: 9, reports: at(9, "vvvv")}, 0, nil},
-		"the last block is withheld":      {start{tip: 9, height: 8, reports: at(9, "vvvv")}, 0, nil},
-		"two blocks behind":               {start{tip: 9, height: 7, reports: at(9, "vvvv")}, never, errBehindTip},
-		"a power cut":                     {start{tip: 9, height: 9, reports: at(9, "ssssss")}, 0, nil},
-		"a power cut, and one missing":    {start{tip: 9, height: 9, reports: at(9, "sssss")}, never, errMissing},
-		"and two who say that they vote":  {start{tip: 9, height: 9, reports: at(9, "vvss")}, never, errMissing},
-		"three have waited already":       {start{tip: 9, height: 9, reports: at(9, "vvvs")}, 0, nil},
+		"the others decided a block":      {start{lost: true, newBlock: true, height: 10, reports: at(10, "vvvv")}, 0, nil},
+		"but on another history":          {start{lost: true, newBlock: true, marked: 12, height: 10, reports: at(10, "vvvvv")}, never, errBehindMark},
+		"a restart":                       {start{height: 9, reports: at(9, "vvvvvv")}, maxSigningDelay, errOthersFirst},
+		"a restart, and needed":           {start{height: 9, reports: at(9, "vvvv")}, 0, nil},
+		"the last block is withheld":      {start{height: 8, reports: at(9, "vvvv")}, 0, nil},
+		"two blocks behind":               {start{height: 7, reports: at(9, "vvvv")}, never, errBehindTip},
+		"a power cut":                     {start{height: 9, reports: at(9, "ssssss")}, 0, nil},
+		"a power cut, and one missing":    {start{height: 9, reports: at(9, "sssss")}, never, errMissing},
+		"and two who say that they vote":  {start{height: 9, reports: at(9, "vvss")}, never, errMissing},
+		"three have waited already":       {start{height: 9, reports: at(9, "vvvs")}, 0, nil},
 		"a new era, and two missing":      {start{warm: true, reports: at(0, "ssss")}, 0, nil},
-		"lost, and five vote":             {start{lost: true, tip: 9, height: 9, reports: at(9, "vvvvv")}, patience, errOthersFirst},
-		"lost, and five are starting":     {start{lost: true, tip: 9, height: 9, reports: at(9, "sssssl")}, patience, errOthersFirst},
-		"lost, and needed":                {start{lost: true, tip: 9, height: 9, reports: at(9, "vvvl")}, maxSigningDelay, errOthersFirst},
-		"another lost one comes first":    {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "lvvvv")}, patience, errOthersFirst},
-		"but that is not enough":          {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "lvvv")}, maxSigningDelay, errOthersFirst},
-		"lost, and two cannot write":      {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "LSvvvv")}, maxSigningDelay, errOthersFirst},
-		"but five others can":             {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "Svvvvv")}, patience, errOthersFirst},
-		"a failing disk is still lost":    {start{lost: true, tip: 9, height: 9, reports: at(9, "vvLL")}, never, errFewSound},
-		"three lost, and two missing":     {start{lost: true, tip: 9, height: 9, reports: at(9, "vvll")}, never, errFewSound},
-		"five lost, and all heard":        {start{lost: true, marked: 9, tip: 9, height: 9, reports: at(9, "ssllll")}, maxSigningDelay, errOthersFirst},
-		"and the marked block is nowhere": {start{lost: true, marked: 10, tip: 10, height: 9, reports: at(9, "ssllll")}, never, errBehindMark},
-		"and no word makes up for it":     {start{told: true, lost: true, marked: 10, tip: 10, height: 9, reports: at(9, "ssllll")}, never, errBehindMark},
-		"five lost with their marks":      {start{lost: true, tip: 9, height: 9, reports: at(9, "ssllll")}, never, errFewSound},
-		"and the operator's word":         {start{self: 7, told: true, lost: true, tip: 9, height: 9, reports: at(9, "ssllll")}, maxSigningDelay, errOthersFirst},
-		"a word, but five are sound":      {start{told: true, lost: true, tip: 9, height: 9, reports: at(9, "sssss")}, patience, errOthersFirst},
-		"a word, and two missing":         {start{told: true, tip: 9, height: 9, reports: at(9, "ssss")}, 0, nil},
-		"a word, and two blocks behind":   {start{told: true, tip: 9, height: 7, reports: at(9, "ssss")}, never, errBehindTip},
+		"lost, and five vote":             {start{lost: true, height: 9, reports: at(9, "vvvvv")}, never, errLostVotes},
+		"lost, and five are starting":     {start{lost: true, height: 9, reports: at(9, "sssssl")}, never, errLostVotes},
+		"lost, and needed":                {start{lost: true, height: 9, reports: at(9, "vvvl")}, never, errLostVotes},
+		"and it has its votes":            {start{lost: true, remembers: true, height: 9, reports: at(9, "vvvl")}, maxSigningDelay, errOthersFirst},
+		"but nobody takes part":           {start{lost: true, remembers: true, height: 9, reports: at(9, "sssl")}, never, errMissing},
+		"a word for missing servers":      {start{lost: true, told: true, height: 9, reports: at(9, "vvvl")}, never, errLostVotes},
+		"a word for its lost votes":       {start{lost: true, told: true, excused: true, height: 9, reports: at(9, "sssl")}, maxSigningDelay, errOthersFirst},
+		"three lost, and two missing":     {start{lost: true, height: 9, reports: at(9, "vvll")}, never, errFewSound},
+		"five lost, and all heard":        {start{lost: true, remembers: true, marked: 9, height: 9, reports: at(9, "ssllll")}, maxSigningDelay, errOthersFirst},
+		"and the marked block is nowhere": {start{lost: true, marked: 10, height: 9, reports: at(9, "ssllll")}, never, errBehindMark},
+		"and no word makes up for it":     {start{told: true, lost: true, marked: 10, height: 9, reports: at(9, "ssllll")}, never, errBehindMark},
+		"five lost with their marks":      {start{lost: true, height: 9, reports: at(9, "ssllll")}, never, errFewSound},
+		"and the operator's word":         {start{told: true, excused: true, lost: true, height: 9, reports: at(9, "ssllll")}, maxSigningDelay, errOthersFirst},
+		"a word, and two missing":         {start{told: true, height: 9, reports: at(9, "ssss")}, 0, nil},
+		"a word, and two blocks behind":   {start{told: true, height: 7, reports: at(9, "ssss")}, never, errBehindTip},
 		"a founding":                      {start{reports: at(0, "ssssss")}, 0, nil},
 		"a founding, and one missing":     {start{reports: at(0, "sssss")}, never, errMissing},
 		"seven empty disks":               {start{lost: true, reports: at(0, "llllll")}, never, errFewSound},
-		"the others are behind its mark":  {start{lost: true, marked: 11, tip: 11, height: 9, reports: at(9, "vvvvvv")}, never, errBehindMark},
+		"the others are behind its mark":  {start{lost: true, marked: 11, height: 9, reports: at(9, "vvvvvv")}, never, errBehindMark},
 	} {
 		s := test.start
-		s.tipFixed = s.anchored() && s.endKnown()
-		s.patience, s.waited = patience, test.signsAfter-1
+		s.observe(s.height, s.reports, test.signsAfter-1)
 		if err := s.obstacle(); test.signsAfter > 0 && err != test.obstacle {
 			t.Errorf("%s: after %v: %v", name, s.waited, err)
 		}
@@ -80,43 +76,23 @@ func TestWhenAStartingServerMaySign(t *testing.T) {
 	}
 }
 
-// With no mark, the server's own last block may be news to its peers. It may have voted on the next.
-func TestOnesOwnBlockIsNoSignThatOthersDecide(t *testing.T) {
+// With no mark, neither its own last block nor a later one shows that the server has not voted on the next.
+func TestNoHeightIsASignThatOthersDecide(t *testing.T) {
 	voting := peerReport{report: report{voting: true, commit: &types.Commit{Height: 8}}}
-	s := start{lost: true, patience: time.Minute}
-	if s.observe(9, slices.Repeat([]peerReport{voting}, 6), 0); s.obstacle() != errOthersFirst {
-		t.Errorf("at its own block: %v", s.obstacle())
-	}
-	if s.observe(10, s.reports, 0); s.obstacle() != nil {
-		t.Errorf("at the next: %v", s.obstacle())
-	}
-}
-
-// Three lost servers wait an hour for the operators of the others. If all three then stepped in, they could fork the log.
-func TestWaitingForSoundServersUsesUpNoTurn(t *testing.T) {
-	const patience = time.Minute
-	var reports []peerReport
-	for peer := 1; peer <= 6; peer++ {
-		reports = append(reports, peerReport{report: report{lost: peer <= 2, commit: &types.Commit{Height: 9}}, peer: peer})
-	}
-	s := start{self: 7, lost: true, patience: patience}
-	if s.observe(9, reports[:4], time.Hour); s.obstacle() != errFewSound {
-		t.Fatalf("with two sound servers: %v", s.obstacle())
-	}
-	if s.observe(9, reports, time.Hour+patience-1); s.obstacle() != errOthersFirst {
-		t.Errorf("with four: %v", s.obstacle())
-	}
-	if s.observe(9, reports, time.Hour+patience); s.obstacle() != nil {
-		t.Errorf("once they have had their time: %v", s.obstacle())
+	s := start{lost: true}
+	for height := range int64(4) {
+		if s.observe(8+height, slices.Repeat([]peerReport{voting}, 6), time.Hour); s.obstacle() != errLostVotes {
+			t.Errorf("at block %d: %v", s.height, s.obstacle())
+		}
 	}
 }
 
 // markedCluster returns a cluster whose servers mark their progress, and have committed a statement.
-func markedCluster(t *testing.T, patience time.Duration) *cluster {
+func markedCluster(t *testing.T) *cluster {
 	c := newCluster(t, 0)
 	for i := range c.configs {
 		cfg := &c.configs[i]
-		cfg.Mark, cfg.Patience, cfg.Warm, cfg.SnapshotEvery = cfg.Dir+".mark", patience, true, 1000
+		cfg.Mark, cfg.Warm, cfg.SnapshotEvery = cfg.Dir+".mark", true, 1000
 	}
 	c.start(all...)
 	c.commit(all...)
@@ -144,17 +120,19 @@ func TestAServerThatLostItsVotesLetsTheOthersDecide(t *testing.T) {
 	for _, loss := range []string{"empty", "old", "votes deleted", "votes corrupt"} {
 		t.Run(loss, func(t *testing.T) {
 			t.Parallel()
-			c := markedCluster(t, time.Hour)
+			c := markedCluster(t)
 			c.stop(7)
 			rollBack := c.backUp(7)
 			c.start(7)
 			c.commit(all...)
 			c.commit(all...)
 			height := c.freeze(all...)
-			switch c.stop(7); loss {
+			c.firstPrevote(7)
+			c.stop(7)
+			os.Remove(VotesCopy(c.configs[6].Mark))
+			switch loss {
 			case "empty":
-				c.wipe(7)
-				os.Remove(c.configs[6].Mark)
+				c.loseHome(7)
 			case "old":
 				rollBack()
 			case "votes deleted":
@@ -194,7 +172,7 @@ func TestEmptyDisksBeginNoLog(t *testing.T) {
 func TestALateServerWithAnOldLogReleasesNoEmptyDisks(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	c, restored := markedCluster(t, 0), without(all, 1, 2)
+	c, restored := markedCluster(t), without(all, 1, 2)
 	c.stop(1)
 	for range 4 {
 		c.commit(without(all, 1)...)
@@ -212,7 +190,7 @@ func TestALateServerWithAnOldLogReleasesNoEmptyDisks(t *testing.T) {
 	c.start(2)
 	c.await("the true log", func() bool { s := c.node(7).Status(); return s.Height > 0 && s.Height == c.node(2).Status().Height })
 	c.wantNoVote(restored...) // server 2 may have been away too
-	c.resume(7)
+	c.resume(5, 6, 7)
 	c.commit(all...)
 }
 
@@ -220,14 +198,14 @@ func TestALateServerWithAnOldLogReleasesNoEmptyDisks(t *testing.T) {
 func TestNoMoreLostServersVoteThanAreNeeded(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	c := markedCluster(t, time.Hour)
+	c := markedCluster(t)
 	c.freeze(all...)
-	for _, s := range []int{2, 6, 7} {
-		c.wipe(s)
-	}
+	c.loseHome(2, 6, 7)
 	c.start(2, 6, 7)
-	c.wantNoVote(6, 7)
+	c.wantNoVote(2, 6, 7)
+	c.resume(2)
 	c.await("server 2 to vote", func() bool { return c.node(2).currentEngine() != nil })
+	c.wantNoVote(6, 7)
 	c.unlinked.Store(false)
 	c.commit(all...)
 }
@@ -236,7 +214,7 @@ func TestNoMoreLostServersVoteThanAreNeeded(t *testing.T) {
 func TestALostServerDoesNotWaitForAFailingDisk(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	c := markedCluster(t, time.Hour)
+	c := markedCluster(t)
 	c.stop(7)
 	c.await("a file in place of server 6's folder", func() bool {
 		return os.RemoveAll(c.dir(6)) == nil && os.WriteFile(c.dir(6), nil, 0o600) == nil
@@ -247,33 +225,6 @@ func TestALostServerDoesNotWaitForAFailingDisk(t *testing.T) {
 	c.wipe(5)
 	c.start(5)
 	c.commit(1, 2, 3, 4, 5)
-}
-
-// No peer has received the lost vote, and with two servers dead the log cannot go on without a new one.
-func TestANeededServerSignsNoStepAgain(t *testing.T) {
-	slowtest.Mark(t)
-	knownbug.Mark(t, "needed-lost-vote")
-	c := markedCluster(t, 0)
-	c.freeze(all...)
-	prevote := func() (v *types.Vote) {
-		if n := c.node(7); n.currentEngine() != nil {
-			v = n.currentEngine().state.GetRoundState().Votes.Prevotes(0).GetByIndex(n.chain.validatorIndex(7))
-		}
-		return v
-	}
-	c.await("server 7 to vote", func() bool { return prevote() != nil })
-	first := prevote()
-	c.stop(5, 6)
-	c.wipe(7)
-	c.start(7)
-	for began := time.Now(); prevote() == nil; time.Sleep(pollInterval) {
-		if time.Since(began) > 10*maxSigningDelay {
-			return // it waits
-		}
-	}
-	if second := prevote(); second.Height == first.Height && !slices.Equal(second.Signature, first.Signature) {
-		t.Errorf("server 7 has signed two prevotes at one step: %v and %v", first, second)
-	}
 }
 
 func TestAFoundingWaitsForItsPermits(t *testing.T) {
@@ -299,7 +250,7 @@ func TestAFoundingWaitsForItsPermits(t *testing.T) {
 func TestOldDisksWaitForTheBlocksThatTheyHaveMarked(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	c := markedCluster(t, 0)
+	c := markedCluster(t)
 	c.stop(3, 4, 5, 6, 7)
 	rollBacks := []func(){c.backUp(3), c.backUp(4), c.backUp(5)}
 	c.start(3, 4, 5)
@@ -321,7 +272,7 @@ func TestOldDisksWaitForTheBlocksThatTheyHaveMarked(t *testing.T) {
 func TestSixWithSoundMarksWaitForTheServerThatHasTheTrueLog(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	c, six := markedCluster(t, 0), all[1:]
+	c, six := markedCluster(t), all[1:]
 	c.noOperators.Store(true)
 	c.stop(all...)
 	var rollBacks []func()
@@ -358,7 +309,7 @@ func TestSixWithSoundMarksWaitForTheServerThatHasTheTrueLog(t *testing.T) {
 func TestFiveSoundServersWaitForThreeOperators(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	c, five := markedCluster(t, 0), all[:5]
+	c, five := markedCluster(t), all[:5]
 	c.noOperators.Store(true)
 	if err := c.node(1).Resume(HeldForMissing); err != ErrNotHeld {
 		t.Errorf("a word for a later start: %v", err)
@@ -385,7 +336,7 @@ func TestAnOldHigherBlockSkipsNoWait(t *testing.T) {
 	for _, peer := range []int{3, 4, 6, 7} {
 		reports = append(reports, peerReport{report: report{commit: &types.Commit{Height: 9}}, peer: peer})
 	}
-	s := start{self: 5}
+	s := start{}
 	s.observe(9, reports, 0)
 	reports = append(reports, peerReport{report: report{commit: &types.Commit{Height: 10}}, peer: 2})
 	if s.observe(10, reports, time.Hour); s.obstacle() != errMissing {
@@ -465,8 +416,8 @@ func TestAMarkOutlivesATornWrite(t *testing.T) {
 		t.Error("the mark of another log counts")
 	}
 	cfg.Mark = filepath.Join(dir, "cannot be written", "mark")
-	if err := load(0).saved(1); err != nil {
-		t.Errorf("a read-only home stops the log: %v", err)
+	if load(0).saved(1) == nil {
+		t.Error("the log goes on without its mark")
 	}
 }
 
@@ -514,7 +465,7 @@ func TestOneRolledBackMachineReleasesNoRestoredServer(t *testing.T) {
 	for _, peer := range []int{3, 6, 7} {
 		reports = append(reports, peerReport{report: report{commit: &types.Commit{Height: 9}}, peer: peer})
 	}
-	s := start{self: 4, lost: true, patience: time.Minute}
+	s := start{lost: true}
 	s.observe(0, reports, 0)
 	if s.observe(9, reports, time.Hour); s.obstacle() == nil {
 		t.Error("it signs after block 9, though it had signed later ones")

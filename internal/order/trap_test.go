@@ -120,19 +120,20 @@ func TestTrapStartFromBareSnapshot(t *testing.T) {
 }
 
 // A wiped server may have voted on the block that the others are deciding. It
-// gives them time to decide it alone.
+// leaves that block to them, until its operator says otherwise.
 func TestTrapLostVotes(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
 	c := startedCluster(t, all...)
 	height := c.freeze(all...)
 	c.wipe(7)
-	began := time.Now()
 	c.start(7)
-	c.await("server 7 to vote", func() bool { return c.node(7).currentEngine() != nil })
-	if waited, at := time.Since(began), c.node(7).Status().Height; waited < maxSigningDelay || at != height {
-		t.Errorf("began to vote after %v at height %d, with the others at %d", waited, at, height)
+	c.wantNoVote(7)
+	if s := c.node(7).Status(); s.Hold != HeldForVotes || s.Height != height {
+		t.Errorf("with the others at height %d: %+v", height, s)
 	}
+	c.resume(7)
+	c.await("server 7 to vote", func() bool { return c.node(7).currentEngine() != nil })
 }
 
 // ownVotes returns the steps that a server's write-ahead log has it signing.
@@ -225,6 +226,7 @@ func TestTrapOwnOldPrevote(t *testing.T) {
 		})
 	})
 	c.start(wiped)
+	c.resume(wiped)
 	c.await("the next block", func() bool { return c.node(wiped).Status().Height > height })
 	c.commit(append(others, wiped)...)
 }

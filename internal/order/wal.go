@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -31,6 +32,9 @@ import (
 // walLimit is how many bytes the file may hold that are no longer needed.
 const walLimit = 1 << 20
 
+// walVersion is in the file's first record. The files of lanternwall/4 and of CometBFT have none.
+const walVersion = "lanternwall votes 1"
+
 // A wal is our write-ahead log (WAL): what we have signed at the heights that are not yet decided.
 // The signer saves to it before a signature leaves, and [engine.resume] starts an engine from it.
 //
@@ -38,15 +42,17 @@ const walLimit = 1 << 20
 // again only if a replay takes the path that the live engine took. This one records results.
 // It uses the same kinds of record, so it reads a file that CometBFT wrote.
 //
+// A second file with the same bytes is beside the mark, so that the votes outlive the folder: see [loss].
 // The copy in memory is authoritative while the process lives. It belongs to the chain's writer.
 type wal struct {
 	dir     string
-	mark    func(mark) // is told of each step that has been saved, before its signature leaves
-	self    int32      // our place among the validators
-	rotated []string   // files that an older program left, until the first rewrite
-	decided int64      // the newest height whose block is durable
+	files   []string         // the one in dir, and then its copy
+	mark    func(mark) error // is told of each step that has been saved, before its signature leaves
+	self    int32            // our place among the validators
+	rotated []string         // files that an older program left, until the first rewrite
+	decided int64            // the newest height whose block is durable
 	ballots map[int64]*ballot
-	size    int64 // of the file
+	size    int64 // of each file
 	slack   int   // how much of that may be needless
 }
 
@@ -134,31 +140,48 @@ func (b *ballot) addCounted(votes []*types.Vote) (records []byte) {
 // endHeight forgets a height, whose block must be durable.
 func (w *wal) endHeight(height int64) error {
 	w.decided = height
-	w.slack = int(w.size)
 	delete(w.ballots, height)
-	return w.append(nil)
+	err := w.append(nil)
+	w.slack = int(w.size) // only now, so that the files keep our votes while they are on their way to the peers
+	return err
 }
 
 // append adds records that are already in the ballots. Each write ends with the newest decided height,
 // so that a vote is never the last record, where damage looks like a torn end.
 func (w *wal) append(records []byte) error {
 	records = append(records, endOfHeight(w.decided)...)
-	// The size is wrong if the file was deleted under us.
-	if info, err := os.Stat(walPath(w.dir)); err != nil || info.Size() != w.size || w.slack > walLimit {
+	if slices.ContainsFunc(w.files, w.changedUnderUs) || w.slack > walLimit {
 		return w.rewrite(w.decided)
 	}
 	offset := w.size
 	w.size += int64(len(records))
-	if err := durable.WriteTail(walPath(w.dir), offset, records); err != nil {
+	return w.write(func(path string) error { return durable.WriteTail(path, offset, records) })
+}
+
+func (w *wal) changedUnderUs(path string) bool {
+	info, err := os.Stat(path)
+	return err != nil || info.Size() != w.size
+}
+
+// write writes the files side by side, and then marks their last step.
+func (w *wal) write(to func(path string) error) error {
+	var wg sync.WaitGroup
+	errs := make([]error, len(w.files))
+	for i, path := range w.files {
+		wg.Go(func() { errs[i] = to(path) })
+	}
+	wg.Wait()
+	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	w.mark(mark{signed: w.lastSigned()})
-	return nil
+	return w.mark(mark{signed: w.lastSigned()})
 }
 
 // lastSigned returns the last step at which we have signed, among the undecided heights.
-func (w *wal) lastSigned() (last step) {
-	for _, b := range w.ballots {
+func (w *wal) lastSigned() step { return lastSigned(w.ballots) }
+
+func lastSigned(ballots map[int64]*ballot) (last step) {
+	for _, b := range ballots {
 		if last.before(b.last) {
 			last = b.last
 		}
@@ -171,7 +194,7 @@ func (w *wal) lastSigned() (last step) {
 func (w *wal) rewrite(decided int64) error {
 	w.decided = decided
 	maps.DeleteFunc(w.ballots, func(height int64, _ *ballot) bool { return height <= decided })
-	records := endOfHeight(decided)
+	records := append(walRecord(types.EventDataRoundState{Step: walVersion}), endOfHeight(decided)...)
 	for _, height := range slices.Sorted(maps.Keys(w.ballots)) {
 		records = append(records, w.ballots[height].records(w.self)...)
 	}
@@ -179,11 +202,10 @@ func (w *wal) rewrite(decided int64) error {
 	if err := durable.MkdirAll(filepath.Dir(walPath(w.dir))); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(walPath(w.dir), records); err != nil {
+	if err := w.write(func(path string) error { return durable.WriteFile(path, records) }); err != nil {
 		return err
 	}
 	w.size, w.slack = int64(len(records)), 0
-	w.mark(mark{signed: w.lastSigned()})
 	for ; len(w.rotated) > 0; w.rotated = w.rotated[1:] {
 		if err := durable.Remove(w.rotated[0]); err != nil {
 			return err
@@ -249,15 +271,17 @@ func walRecord(m consensus.WALMessage) []byte {
 	return must.Get(&b, consensus.NewWALEncoder(&b).Encode(&consensus.TimedWALMessage{Msg: m})).Bytes()
 }
 
-// loadWAL reads the ballots after the chain's head. It holds one record at a time, so its memory
-// does not depend on the junk in a file that CometBFT wrote.
+// loadWAL reads the ballots after the chain's head.
 //
 // It also compares the WAL with the height that the segments reach, which shows if the segments
 // have been cut short: a height is ended only when the block before is durable.
 func (c *chain) loadWAL() error {
 	height := c.state.LastBlockHeight
-	w := &wal{dir: c.cfg.Dir, mark: c.progress.raise, self: c.validatorIndex(c.cfg.Self), decided: height,
-		ballots: map[int64]*ballot{}}
+	w := &wal{dir: c.cfg.Dir, files: []string{walPath(c.cfg.Dir)}, mark: c.progress.raise,
+		self: c.validatorIndex(c.cfg.Self), decided: height}
+	if c.cfg.Mark != "" {
+		w.files = append(w.files, VotesCopy(c.cfg.Mark))
+	}
 	for _, dir := range []string{w.dir, filepath.Dir(walPath(w.dir))} {
 		paths, err := rotatedWALs(dir)
 		if err != nil {
@@ -265,12 +289,39 @@ func (c *chain) loadWAL() error {
 		}
 		w.rotated = append(w.rotated, paths...)
 	}
-	paths := append(slices.Clone(w.rotated), walPath(w.dir))
+	found, err := c.readBallots(append(slices.Clone(w.rotated), walPath(w.dir)), height)
+	if err != nil {
+		return err
+	}
+	if found.corrupt {
+		c.damaged("the record of this server's votes, in engine/wal, is corrupt")
+	} else if found.ended-1 > height {
+		c.damaged(fmt.Sprintf("blocks that were saved after block %d are missing", height))
+	}
+	w.ballots, c.wal = found.ballots, w
+	return nil
+}
 
+// walContents is what some files hold, up to the first record that is not intact.
+type walContents struct {
+	ballots map[int64]*ballot
+	version string
+	since   int64 // the height that was decided when the file was begun
+	ended   int64 // the newest decided height
+	corrupt bool
+}
+
+// readBallots reads the ballots after a height. It holds one record at a time, so its memory does
+// not depend on the junk in a file that CometBFT wrote.
+func (c *chain) readBallots(paths []string, height int64) (found walContents, err error) {
+	w := &wal{self: c.validatorIndex(c.cfg.Self), ballots: map[int64]*ballot{}}
+	found.since = math.MaxInt64
 	// Our own messages come first, because they say which of the others matter.
-	var ended int64
 	corrupt, err := readWAL(paths, func(m *cmtcons.WALMessage) {
-		ended = max(ended, m.GetEndHeight().GetHeight())
+		found.version = cmp.Or(found.version, m.GetEventDataRoundState().GetStep())
+		if end := m.GetEndHeight(); end != nil {
+			found.since, found.ended = min(found.since, end.Height), max(found.ended, end.Height)
+		}
 		if info := m.GetMsgInfo(); info == nil || info.PeerID != ownID {
 			return
 		} else if p := info.Msg.GetProposal(); p != nil && p.Proposal.Height > height && c.isOwnProposal(&p.Proposal) {
@@ -282,7 +333,7 @@ func (c *chain) loadWAL() error {
 		}
 	})
 	if err != nil {
-		return err
+		return found, err
 	}
 	corruptNow, err := readWAL(paths, func(m *cmtcons.WALMessage) {
 		if info := m.GetMsgInfo(); info == nil {
@@ -297,16 +348,8 @@ func (c *chain) loadWAL() error {
 			}
 		}
 	})
-	if err != nil {
-		return err
-	}
-	if corrupt || corruptNow {
-		c.damaged("the record of this server's votes, in engine/wal, is corrupt")
-	} else if ended-1 > height {
-		c.damaged(fmt.Sprintf("blocks that were saved after block %d are missing", height))
-	}
-	c.wal = w
-	return nil
+	found.ballots, found.corrupt = w.ballots, corrupt || corruptNow
+	return found, err
 }
 
 // dropLocksWithoutBlocks is for a server that has lost votes. Damage that hides a lock can uncover an

@@ -14,6 +14,8 @@ const (
 	HeldForMissing Hold = "missing"
 	// HeldForSound is the wait of a server that has lost its log, while under three peers have kept theirs.
 	HeldForSound Hold = "lost"
+	// HeldForVotes is the wait of a server that has lost its votes, while the others decide no block without it.
+	HeldForVotes Hold = "votes"
 	// HeldForTrails is the wait of a server that is offered a snapshot, while under three peers remember its last block.
 	HeldForTrails Hold = "snapshot"
 )

@@ -32,7 +32,10 @@ func (r *statusReporter) waiting(log order.Status) *health.Waiting {
 	if log.Hold == "" {
 		return nil
 	}
-	w := &health.Waiting{Cause: health.WaitCause(log.Hold), Missing: []int{}, Token: fmt.Sprint(&r.token, "-", log.Hold, "-", log.Height)}
+	w := &health.Waiting{Cause: health.WaitCause(log.Hold), Missing: []int{}, Token: fmt.Sprint(&r.token, "-", log.Hold)}
+	if log.Hold != order.HeldForVotes { // which comes once in a run, and may last while blocks come
+		w.Token += fmt.Sprint("-", log.Height)
+	}
 	for i, p := range log.Peers {
 		if !p.Connected {
 			w.Missing = append(w.Missing, i+1)

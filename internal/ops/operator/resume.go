@@ -39,8 +39,14 @@ func Resume(ctx context.Context, home, newest string) (string, error) {
 	if waiting.Cause == health.WaitsForTrails {
 		return "This server sets its ledger aside, and takes the others' snapshot.", nil
 	}
+	if waiting.Cause != health.WaitsForMissing {
+		return "This server goes on. Once five servers take part, the others follow by themselves.", nil
+	}
 	return "This server goes on. Once three servers take part, the others follow by themselves.", nil
 }
+
+const lostVotesRisk = "On your word it may contradict a lost vote, and so counts among the two faulty servers for a moment. " +
+	"Give the word on no more servers than make five."
 
 // assessWaiting says for whom the server waits, and how its operator can go on without them.
 func (r *Report) assessWaiting() {
@@ -52,7 +58,9 @@ func (r *Report) assessWaiting() {
 	}
 	switch r.Waiting.Cause {
 	case health.WaitsForSound:
-		r.advise("This server has lost its log, and under three of those that it hears have kept theirs. It signs nothing, because their logs may be old.")
+		r.advise("This server has lost its log, and under three of those that it hears have kept theirs. It signs nothing, because their logs may be old. " + lostVotesRisk)
+	case health.WaitsForVotes:
+		r.advise("This server has lost its votes. It signs nothing until five others decide a block without it. " + lostVotesRisk)
 	case health.WaitsForTrails:
 		r.advise("This server was away, and under three of the others remember its last block. It does not take their log, which may be of a second history.")
 	default:

@@ -16,6 +16,7 @@ type WaitCause string
 const (
 	WaitsForMissing WaitCause = "missing"  // it has started, and hears neither all six peers nor three that take part
 	WaitsForSound   WaitCause = "lost"     // it has lost its log, and under three peers have kept theirs
+	WaitsForVotes   WaitCause = "votes"    // it has lost its votes, and the others decide no block without it
 	WaitsForTrails  WaitCause = "snapshot" // under three peers remember its last block, and only a snapshot can bring it up to date
 )
 
