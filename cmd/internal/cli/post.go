@@ -48,9 +48,8 @@ func postCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if strings.Trim(text, " ") != "" { // which has its own refusal
-				var changes sanitize.Changes
-				text, changes = sanitize.Prepare(text)
+			if prepared, changes := sanitize.Prepare(text); prepared != "" { // a blank text is refused for what it is
+				text = prepared
 				cmd.PrintErr(describe(changes))
 			}
 			// Only its owner cancels a post. When the system ends this command, as at a shutdown, the post stays.
