@@ -31,8 +31,7 @@ type Addresses struct {
 	PeerAddress   string // host:port for the links between servers
 	URL           string // where it serves the bulletin over HTTP
 
-	// OrderAddress is never dialled. The log once had a port of its own, and the field stays so that
-	// older signatures verify and older programs can read new addresses, which repeat PeerAddress here.
+	// OrderAddress is signed, but never dialled. New addresses repeat PeerAddress here.
 	OrderAddress string
 
 	Signature [ed25519.SignatureSize]byte // by the server's identity key

@@ -41,7 +41,7 @@ The change is the minimum crowd plus one. A period that is a millisecond longer 
 - **If operators bypass the command,** five old servers may run the new era. Publishing there leaves blocks with three honest servers. The new program refuses their folders, and the other four are too few.
 - **No round is opened twice.** Five sign only with every round of the era on disk. The new program knows no old round but by its record.
 - **Saved posts.** The last two rounds run as usual. Clients settle them from the records, with either program.
-- **Only a fenced server gets the permit** to begin the log. One that was away counts as having lost its log, and follows three that have not.
+- **The permit** to begin the log goes to each server that comes from an ended era with all its votes, as at any change. At first only fenced servers got it. But two liars could vote and then fall silent, and the two honest servers that had not voted would have counted as lost.
 - **No way back.** The log's files have format 2, which cd2b45a refuses.
 
 ## What it costs
@@ -78,5 +78,7 @@ Without the gate, 21 cases never voted, because their log never took the server'
 
 `TestAFederationOfTheLastReleaseUpgrades` builds cd2b45a from git, and follows the procedure with real servers and clients. One server is away, and one is given the new program too soon.
 It took 26 s on four cores, beside the two builds. The other tests in that package read era snapshots, a vote and a log that cd2b45a made.
+
+Once, by hand, the same test began with b1f8cdc, had whole tables, changed its era under cd2b45a, and restarted a fenced old server. It passed.
 
 Not run: a lying server during the upgrade, an upgrade under load, and systemd's restart.

@@ -50,8 +50,7 @@ func TakeOver(data string, fed *federation.Federation) error {
 	if err != nil {
 		return err
 	}
-	log, fence := filepath.Join(data, logDir), filepath.Join(data, fenceDir)
-	ended := len(old) > 0
+	log, ended := filepath.Join(data, logDir), len(old) > 0
 	for _, s := range old {
 		era := slices.IndexFunc(fed.Eras(), s.isOf)
 		if era < 0 || era == fed.Era() && s.hasBlocks {
@@ -59,8 +58,8 @@ func TakeOver(data string, fed *federation.Federation) error {
 		}
 		ended = ended && era < fed.Era()
 	}
-	// The fence shows that the key has signed nothing in the new era. A server without it catches up first.
-	if ended && !hasNew && !homedir.Missing(fence) && !order.HasLostVotes(log) {
+	// As at any change of era, a server that comes from an earlier one with all its votes has cast none in this one.
+	if ended && !hasNew && !order.HasLostVotes(log) {
 		if err := durable.WriteTail(filepath.Join(data, homedir.PermitFile), 0, nil); err != nil {
 			return err
 		}
@@ -75,7 +74,7 @@ func TakeOver(data string, fed *federation.Federation) error {
 	if err != nil {
 		return err
 	}
-	return durable.Remove(fence)
+	return durable.Remove(filepath.Join(data, fenceDir))
 }
 
 // A segment is one file of the old program's log.

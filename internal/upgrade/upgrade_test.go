@@ -150,7 +150,7 @@ func TestOnlyTheLogOfAnEndedEraIsTakenOver(t *testing.T) {
 		"an era that the file lacks":   {foreign, folder{first: noBlock}, refused},
 		"stopped at the fence":         {ended, folder{first: oneBlock, "log/engine/wal": nil, fence: nil}, "log/ may-begin"},
 		"it had lost votes":            {ended, folder{first: oneBlock, "log/lost": nil, fence: nil}, "log/"},
-		"it was away":                  {ended, folder{first: oneBlock}, "log/"},
+		"it was away":                  {ended, folder{first: oneBlock}, "log/ may-begin"},
 		"it never began":               {running, folder{first: noBlock, "may-begin": nil}, "log/ may-begin"},
 		"it was rebuilt, and waited":   {running, folder{first: noBlock, fence: nil}, "log/"},
 		"a fence and no log":           {ended, folder{fence: nil}, ""},
