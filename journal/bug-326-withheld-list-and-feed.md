@@ -9,6 +9,8 @@ Both were found by using the programs as an operator and a reader would.
 A list is now empty only if its folder is there, and has nothing of that name. Any other failure refuses a start, or leaves the last list in force.
 Demanding the file always would have been simpler, but no existing home has one until it withholds. The test is `TestALinkToNowhereIsNoEmptyList`.
 
+Saving a list also replaced its link, and left a stale list on the volume. It now writes to the link's target.
+
 ## The feed
 
 An entry's `updated` was its round's close. So a feed reader that had the text saw no change, and kept it.

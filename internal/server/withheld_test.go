@@ -77,6 +77,9 @@ func TestWithholding(t *testing.T) {
 	if notice := g.waitPublished(n, 2).Posts[0].Withheld; notice == nil || notice.Reason != "" {
 		t.Fatalf("server 2 has the notice %v", notice)
 	}
+	if wanted := g.status(2).OldestWanted; wanted == nil || *wanted != n || g.status(1).OldestWanted != nil {
+		t.Error("the statuses do not tell a text that is wanted from one that is withheld")
+	}
 	g.waitUntil("server 3 knows who lacks what, and server 2 has asked twice", func() (done bool) {
 		peers := g.status(3).Peers
 		g.update(func() { done = wrong[4] > 1 })

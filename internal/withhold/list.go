@@ -149,8 +149,11 @@ func Load(path string) (list List, err error) {
 	return list, nil
 }
 
-// Save replaces a list.
+// Save replaces a list. If path is a link, it stays one.
 func Save(path string, list List) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
 	file := listFile{Version: version}
 	byPlace := func(a, b archive.Place) int { return cmp.Or(cmp.Compare(a.Round, b.Round), a.Post-b.Post) }
 	for _, p := range slices.SortedFunc(maps.Keys(list), byPlace) {

@@ -68,6 +68,19 @@ func TestALinkToNowhereIsNoEmptyList(t *testing.T) {
 	}
 }
 
+func TestAListIsSavedWhereItsLinkLeads(t *testing.T) {
+	link, target := filepath.Join(t.TempDir(), File), filepath.Join(t.TempDir(), File)
+	if err := os.Symlink(target, link); err != nil {
+		t.Skip(err)
+	}
+	list := List{{Round: 4, Post: 1}: {"why", 1}}
+	Save(target, List{})
+	Save(link, list)
+	if got, err := Load(target); err != nil || !maps.Equal(got, list) {
+		t.Errorf("the link's target has %v, %v", got, err)
+	}
+}
+
 func TestOnlyTheOperatorsListLiftsAWithholding(t *testing.T) {
 	place := archive.Place{Round: 4, Post: 1}
 	listOf := func(e Entry) List {
