@@ -52,3 +52,5 @@ Readers get 503 for a little longer at a change of era. A cache in front of a si
 `TestAPausedServerNeverDeniesAPublishedRound` and `TestAServerAsksAfterTheQuestion` failed before the fix.
 `TestAConfirmationNeedsTheHeightsOfFourPeersThatTakePart` has the liars, and `TestAFloodOfCallersSharesFewRequestsThatAllBeganLater` the flood. `TestAMirrorAsksAfterTheQuestion` has a mirror.
 `fresh_answers` now allows nothing, and judges every answer.
+
+One gap was found by reading. A signer's ledger had a block for a moment before its report named that block. A report now names the block that is being applied: `TestAReportNamesTheBlockThatIsBeingApplied`.

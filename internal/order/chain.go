@@ -56,6 +56,10 @@ type head struct {
 	commit    *types.Commit // nil at height 0
 	time      time.Time     // the block's
 	appliedAt time.Time     // by the real clock, not Config.Now
+
+	// applying is the next block's commit, while the App is given that block. A report must
+	// name it, since the App may act on the block before it is the head.
+	applying *types.Commit
 }
 
 func chainID(logID [32]byte) string {
@@ -236,6 +240,9 @@ func (c *chain) flush() error {
 }
 
 func (c *chain) advance(d *decidedBlock, next sm.State) {
+	c.mu.Lock()
+	c.latest.applying = d.commit
+	c.mu.Unlock()
 	c.app.Apply(Block{Height: d.block.Height, Time: d.block.Time, Statements: c.nonces.strip(d.block.Txs.ToSliceOfBytes())})
 	if d.block.Time.Sub(c.state.LastBlockTime) >= minPause {
 		c.landmarks.add(landmark{d.block.Header, d.commit})

@@ -180,3 +180,26 @@ func TestAConfirmedLogHasEveryEarlierBlock(t *testing.T) {
 		}
 	}
 }
+
+// A server may co-sign a round as soon as its App has the block.
+func TestAReportNamesTheBlockThatIsBeingApplied(t *testing.T) {
+	slowtest.Mark(t)
+	c := newCluster(t, 0)
+	for i := range c.configs {
+		c.configs[i].SnapshotEvery = 1 << 20 // a snapshot would wait for the App too
+	}
+	c.start(all...)
+	c.commit(all...)
+	n := c.node(1)
+	n.app.mu.Lock() // so that the next Apply does not return
+	defer n.app.mu.Unlock()
+	applying := n.app.height + 1
+	c.await("the block to be decided", func() bool { return c.node(2).Status().Height >= applying })
+	for deadline := time.Now().Add(replyTimeout); ; time.Sleep(pollInterval) {
+		if r := must.Get(parseReport(must.Get(n.HandleRequest(2, request{kind: reportRequest}.bytes())))); r.height() == applying {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("it reports height %d, and is applying block %d", r.height(), applying)
+		}
+	}
+}
