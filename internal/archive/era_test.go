@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
 )
@@ -58,4 +59,20 @@ func TestNoImitationPassesForARoundOfALaterEra(t *testing.T) {
 	frame := func(b []byte) []byte { return spool.Salt(2).Frame(nil, b) }
 	must.Get(a.rounds.WriteAt(slices.Concat(frame(twoLiars.Bytes()), frame(copied.Bytes()), frame(renumbered.Bytes())), a.roundsEnd))
 	fill(t, open(t, dir), log.Rounds)
+}
+
+// A member has copied round 2's checkpoint into what looks like another round 2, inside round 3. Both rounds are damaged.
+func TestAnImitationAmongDamagedRoundsRefusesNoStart(t *testing.T) {
+	knownbug.Mark(t, "imitated-round")
+	log, imitation := postsLog(3), *logOf(3).Rounds[2]
+	imitation.Checkpoint = log.Rounds[2].Checkpoint
+	dir := t.TempDir()
+	a := open(t, dir)
+	fill(t, a, log.Rounds)
+	flipAt(filepath.Join(dir, "rounds"), must.Get(a.readIndex(2)).Offset+2)
+	must.Get(a.rounds.WriteAt(spool.Salt(2).Frame([]byte("what is left of round 3"), imitation.Bytes()), a.roundsEnd))
+	check(t, os.Remove(filepath.Join(dir, "index")))
+	a, err := Open(dir, secrets.Federation)
+	check(t, err)
+	a.Close()
 }
