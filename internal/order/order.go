@@ -151,6 +151,7 @@ type Status struct {
 // PeerStatus is what a peer says of itself.
 type PeerStatus struct {
 	Connected bool
+	Starting  bool // this server takes part, and the peer answers but does not
 	Height    int64
 }
 
@@ -311,6 +312,11 @@ func (l *Log) Status() Status {
 		s.CaughtUp = tip <= head.height+maxLag
 		s.Current = s.CaughtUp && len(reports) >= quorum-1 && head.height > l.joinedAt
 		s.Peers = l.engine.network.status()
+		for _, r := range reports {
+			if p := &s.Peers[r.peer-1]; !p.Connected {
+				p.Starting = !r.voting
+			}
+		}
 	} else {
 		for _, r := range reports {
 			s.Peers[r.peer-1] = PeerStatus{Connected: true, Height: r.height()}

@@ -34,6 +34,7 @@ func TestStatusNamesAServerThatNobodyCanConnectTo(t *testing.T) {
 		return config
 	}
 	g.start(allServers...)
+	g.waitUntil("server 1 says who takes no part", func() bool { return g.advises(1, "takes no part yet") && !g.advises(1, "reaches no other") })
 	for _, n := range []int{2, 3, 4} { // they do not hear server 1, so the founding waits
 		g.waitUntil("a server waits for server 1", func() bool { return g.advises(n, "waits for server 1 (") })
 		must.Get(operator.Resume(t.Context(), g.Home(n), "none"))

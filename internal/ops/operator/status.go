@@ -105,7 +105,7 @@ func (r *Report) advise(format string, args ...any) {
 func (r *Report) assessSelf() {
 	reached := 1
 	for _, p := range r.Peers {
-		if p.Connected {
+		if p.Connected || p.Starting {
 			reached++
 		}
 	}
@@ -126,6 +126,8 @@ func (r *Report) assessSelf() {
 		r.advise("This server takes no submissions until round %d is co-signed. You can vote. If this lasts, bring back every missing server.", r.NextRound)
 	case r.State == health.CatchingUp:
 		r.advise("This server is catching up, and needs no help. Until it is serving it counts as faulty: no other should be stopped.")
+	case r.State == health.LogStalled && slices.ContainsFunc(r.Peers, func(p health.PeerStatus) bool { return p.Starting }):
+		r.advise("This server is ready, and rounds come once five take part.")
 	case r.State == health.LogStalled:
 		r.advise("The servers are connected but agree on nothing. Compare `lanternwall status` with the others, and check every clock.")
 	case r.State == health.Repairing:
@@ -158,6 +160,8 @@ func (r *Report) assessPeers() {
 		case p.OtherVersion:
 			r.advise("Server %d (%s) runs another version of the protocol, so the two cannot work together. Compare `lanternwall version` with its operator, and read the changelog.",
 				p.Server, p.Name)
+		case p.Starting:
+			r.advise("Server %d (%s) answers, but takes no part yet. If that lasts, ask its operator what `lanternwall status` says.", p.Server, p.Name)
 		case alone: // the fault is more likely here
 		case !p.Connected:
 			r.advise("Server %d (%s) cannot be reached. Tell its operator.", p.Server, p.Name)
@@ -203,6 +207,8 @@ func (r *Report) peerCondition(p health.PeerStatus) string {
 	var words []string
 	if p.OtherVersion {
 		words = append(words, "another version")
+	} else if p.Starting {
+		words = append(words, "starting")
 	} else if !p.Connected {
 		words = append(words, "unreachable")
 	} else if p.Deaf {

@@ -185,6 +185,7 @@ type PeerStatus struct {
 	Name         string       `json:"name"`
 	Build        string       `json:"build,omitempty"` // the version that the peer last reported
 	Connected    bool         `json:"connected"`
+	Starting     bool         `json:"starting,omitempty"`      // it answers, but is not connected, since it takes no part yet
 	Deaf         bool         `json:"deaf,omitempty"`          // it is connected, but has not answered at its own address for some periods
 	NeverCalls   bool         `json:"never_calls,omitempty"`   // it is connected, but has not got through to this server's for as long
 	OtherVersion bool         `json:"other_version,omitempty"` // it answers, but with another version of the protocol
