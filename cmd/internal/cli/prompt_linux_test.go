@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
+	"github.com/lanternwall/lanternwall/internal/ui/page"
 )
 
 // TestMain lets the tests run this program in a terminal. Its command "got" prints what a prompt returns.
@@ -31,6 +32,12 @@ func TestMain(m *testing.M) {
 	prompts := map[string]func(context.Context) (string, error){
 		"post": askForPost, "invitation": askForInvitation,
 		"new": func(ctx context.Context) (string, error) { return newPassphrase(ctx, "") },
+		"kept": func(ctx context.Context) (string, error) {
+			cmd := new(cobra.Command)
+			cmd.SetContext(ctx)
+			decision, err := askAboutKept(cmd)("a text", "why")
+			return fmt.Sprint(decision == page.Erase), err
+		},
 		"unlock": func(ctx context.Context) (got string, err error) {
 			err = new(clientFlags).unlock(ctx, func(passphrase string) error {
 				got = passphrase
@@ -135,6 +142,13 @@ func TestPostAsksBeforeItLooksForTheClient(t *testing.T) {
 	tty.answer("Your post: ", "one\rtwo\r")
 	tty.answer(confirm, "no\r")
 	tty.ends("nothing was posted")
+}
+
+func TestAPasteDecidesNothingAboutAKeptPost(t *testing.T) {
+	tty := inTerminal(t, "got", "kept")
+	tty.answer("keep it: ", "send\rthe figures\r")
+	tty.answer("keep it: ", "erase\r")
+	tty.ends(`got "true"`)
 }
 
 // Each line comes only once the program has taken the one before for the whole.
