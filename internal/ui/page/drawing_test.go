@@ -35,6 +35,7 @@ func TestTimingTheDrawing(t *testing.T) {
 		t.Skip("give -drawing 120 to run this")
 	}
 	fed, v := federationtest.New(federationtest.Options{}), view.New(view.Options{})
+	firstTick := time.Now()
 	cfg := client.Config{Folder: new(client.Memory), Guards: client.Unguarded}
 	check(t, client.Create(cfg, fed.Federation, fed.Invite(1)))
 	opened := must.Get(client.Open(cfg))
@@ -62,21 +63,27 @@ func TestTimingTheDrawing(t *testing.T) {
 	defer entry.Close()
 	go io.Copy(line, line)
 
-	windows := []time.Duration{10 * time.Millisecond, 50 * time.Millisecond, 1100 * time.Millisecond}
+	windows := []string{"the 50 ms after a receipt", "the 1.1 s after a receipt", "the 60 ms after the next tick"}
 	var late [3][2][]time.Duration // by window, without a post and with one
 	for i := range *drawingTrials {
 		time.Sleep(200*time.Millisecond + rand.N(300*time.Millisecond))
-		began, sum := time.Now(), time.Duration(0)
+		receipt := time.Now()
+		tick := time.Second - receipt.Sub(firstTick)%time.Second
 		if i%2 == 1 { // the client passes on no receipt for a round without a post
 			v.Apply(client.Event{Kind: []client.Kind{client.Sent, client.Saved}[i/2%2], Post: id})
 		}
-		for w, window := range windows {
-			for b := []byte{0}; time.Since(began) < window; {
-				asked := time.Now()
-				entry.Write(b)
-				entry.Read(b)
-				sum += max(time.Since(asked)-100*time.Microsecond, 0)
+		var sums [3]time.Duration
+		for b, at := []byte{0}, time.Duration(0); at < 1100*time.Millisecond; at = time.Since(receipt) {
+			entry.Write(b)
+			entry.Read(b)
+			delay := max(time.Since(receipt)-at-100*time.Microsecond, 0)
+			for w, isIn := range []bool{at < 50*time.Millisecond, true, at+delay >= tick && at < tick+60*time.Millisecond} {
+				if isIn {
+					sums[w] += delay
+				}
 			}
+		}
+		for w, sum := range sums {
 			late[w][i%2] = append(late[w][i%2], sum)
 		}
 	}
@@ -92,7 +99,7 @@ func TestTimingTheDrawing(t *testing.T) {
 				}
 			}
 		}
-		t.Logf("in %v after a receipt, answers are late by a median of %v without a post and %v with one; of two rounds, the entry picks the one with the post %.0f%% of the time",
+		t.Logf("in %s, answers are late by a median of %v without a post and %v with one; of two rounds, the entry picks the one with the post %.0f%% of the time",
 			window, without[len(without)/2], with[len(with)/2], 100*right/float64(len(with)*len(without)))
 	}
 }

@@ -289,11 +289,15 @@ function show() {
   showPosts();
 }
 
+// A post's news has the whole page painted again, which takes time. So every tick does, by changing its colours too little to see.
+const redrawAll = () => document.body.classList.toggle("odd");
+
 async function pollState() {
   for (let fetched = -1, filled = 0; ;) {
     state = await callAPI(`state?since=${stopped ? 0 : state?.version ?? 0}`);
     stopped = false;
     show();
+    redrawAll();
     if (state.filled !== filled) [filled, fetched, nextRound, rounds.length] = [state.filled, -1, 0, 0];
     if (state.reads && state.next !== fetched) {
       fetched = state.next;
