@@ -33,8 +33,8 @@ Turning inlining off made the file larger and the download 14% smaller. We did n
 internal packages to maintain, and uploads leave on time without it. So the page's logic is behind a plain function and not an `http.Handler`, and the browser's side of the WebSocket is our
 own, because the library's brings net/http. Leaving out Go's dialler paid for the page's logic.
 
-Brotli's level 11 took 58 s on a busy machine, level 10 took 37 s for 2% more bytes, and level 9 took 9 s for 15% more, which does not fit. We use 10. The demo, on one machine, does not compress.
-Gzip cannot reach 2 MB, so a host must serve the `.br` file. What is left is mostly Go's runtime, TLS, X.509 and the TOML library. A test holds the limit, with about 5% to spare.
+Brotli's level 11 took 58 s on a busy machine, level 10 took 37 s for 2% more bytes, and level 9 took 9 s for 15% more, which does not fit. We used 10, until Unicode's tables for hidden marks and passphrases took a first load to 2.03 MB. Level 11 then saved 67 KB, in 31 s against 18 s, and we use it. The demo, on one machine, does not compress.
+Gzip cannot reach 2 MB, so a host must serve the `.br` file. What is left is mostly Go's runtime, TLS, X.509 and the TOML library. A test holds the limit, with about 2% to spare. The next to go would be package regexp, whose code is 59 KB under gzip, for two patterns.
 
 We did not build a client in JavaScript. Its primitives are 24 KB, but it would be a second copy of every rule about timing and resending.
 

@@ -146,7 +146,7 @@ These came last, by reading. **None was tried, and none has a test:**
 - Votes other than those on a newsroom still trust one status to say that they are already cast. See [bug 293](bug-293-stale-vote-called-cast.md).
 - A server whose machine has slept may give a stale answer, as [a mirror did](bug-267-mirror-after-sleep.md).
 - A leftover segment of an earlier era may be served to a peer, which would then name an honest server as a liar.
-- A page that is frozen while its ring of rounds wraps may show a hole without naming it.
+- A page that is frozen while its ring of rounds wraps may show a hole without naming it. It did: see [bug 353](bug-353-frozen-page.md).
 - With a lost index and several damaged rounds in a row, a post that imitates a round might [refuse a start](bug-220-archive-of-a-later-era.md).
 
 One was seen in virtual time, and is not mended. If all seven servers hang up in the middle of each upload, a client makes 43 handshakes a round.

@@ -190,6 +190,7 @@ func (s *Site) nginx() []byte {
 
 types { text/html html; text/javascript js; text/css css; image/svg+xml svg; application/json json; application/wasm wasm br; }
 gzip on;
+gzip_comp_level 9;
 gzip_types text/javascript text/css;
 
 location = /client.wasm {
@@ -207,7 +208,7 @@ location = /client.wasm.br {
 
 func compress(content []byte) []byte {
 	var b bytes.Buffer
-	w := brotli.NewWriterOptions(&b, brotli.WriterOptions{Quality: 10, LGWin: 24}) // 11 saves 2%, in half as long again
+	w := brotli.NewWriterOptions(&b, brotli.WriterOptions{Quality: 11, LGWin: 24}) // 10 does not fit in 2 MB
 	w.Write(content)                                                               // writing to a buffer cannot fail
 	w.Close()
 	return b.Bytes()
