@@ -103,3 +103,15 @@ func TestTimingTheDrawing(t *testing.T) {
 			window, without[len(without)/2], with[len(with)/2], 100*right/float64(len(with)*len(without)))
 	}
 }
+
+func TestEveryTickPaintsThePageAgain(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	p := newStagedPage(t)
+	p.open()
+	p.until(`globalThis.colours = [], globalThis.draw = show, show = () => { draw(); colours.push(getComputedStyle($("#compose")).backgroundColor) }`)
+	p.until(`colours.length >= 3`)
+	if c := browsertest.Eval[[]string](t, p.tab, "colours"); c[0] == c[1] || c[1] == c[2] {
+		t.Errorf("with no news, the colours at three ticks are %q", c)
+	}
+}

@@ -26,7 +26,7 @@ func TestThePageSaysWhenItIsTooLateToCancel(t *testing.T) {
 	for _, test := range []struct{ post, want string }{
 		{`steps: ["queued"], late: false`, "Waiting to leave with the next round. Cancel this post"},
 		{`steps: ["queued", "sent"], late: true`, "It is being sent, and may have left. No server has confirmed it yet. Do not send it again. " + once},
-		{`steps: ["queued"], late: true`, "Its round has begun, so it is too late to cancel. It is about to leave. " + once},
+		{`steps: ["queued"], late: true`, "Its round has begun, so it is too late to cancel. It leaves as soon as it can. " + once},
 		{`steps: ["accepted"], late: true`, "Saving… Keep this open for a few seconds, or the post will be lost. " + once},
 	} {
 		got := browsertest.Eval[string](t, tab, `Object.assign(state.posts[0], { hold: "", `+test.post+` }), showPosts(),
