@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"slices"
@@ -151,6 +152,26 @@ func TestALostServerRejoinsWhileTwoHideTheirReports(t *testing.T) {
 	c.start(7)
 	c.commit(all...)
 	c.await("its nonce to be withdrawn", func() bool { return len(c.node(3).chain.nonces.wanted()) == 0 })
+}
+
+// Blocks come, and none has its nonce. So it is when two liars pass only their own proposals.
+func TestALostServerThatIsKeptOutOfARunningLogAsksForTheWord(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	c := markedCluster(t)
+	c.loseHome(7)
+	c.configs[7-1].Request = func(ctx context.Context, peer int, raw []byte) ([]byte, error) {
+		if must.Get(parseRequest(raw)).kind == reportRequest {
+			raw = request{kind: reportRequest}.bytes()
+		}
+		return c.request(ctx, 7, peer, raw)
+	}
+	c.start(7)
+	c.wantNoVote(7)
+	height := c.node(1).Status().Height
+	c.await("it to wait while blocks come", func() bool { s := c.node(7).Status(); return s.Height > height && s.Hold == HeldForVotes })
+	c.resume(7)
+	c.commit(all...)
 }
 
 // lockedAndMarked returns a server's folder, after it has locked on a block and prevoted in the next round.
