@@ -73,7 +73,7 @@ func (r *Report) assessWaiting() {
 	read := fmt.Sprintf("`lanternwall read --server MIRROR_URL --from %d`", max(r.NextRound, 1)-1)
 	if newest := health.NewestRound(r.NextRound); r.Waiting.Cause == health.WaitsForTrails {
 		r.advise("Ask the other operators whether they have rebuilt their servers, and whether any gave the word on old data. "+
-			"The newest round here is %[1]s. Check with %[2]s that a mirror has that round just as this server does. "+
+			"The newest round here is %[1]s. Check with %[2]s that a mirror has that round, and those after it. "+
 			"If all is right, run `lanternwall resume %[1]s`. See \"A server waits\" in the operators' guide.", newest, read)
 		return
 	}
