@@ -26,7 +26,7 @@ func (l *Ledger) NextEraSnapshot() []byte {
 // NewEra returns the ledger before the first block of any era but the founding era. The caller
 // must know that the snapshot is the one that the succession names.
 func NewEra(fed *federation.Federation, snapshot []byte) (*Ledger, error) {
-	l := &Ledger{fed: fed, sizer: newSizer(fed)}
+	l := &Ledger{fed: fed, sliceSize: SliceSize}
 	if !coder.Parse(snapshot, l.serializeEra) || !l.reindex() {
 		return nil, errors.New("the era's snapshot is of another federation or version")
 	}

@@ -48,8 +48,6 @@ func (n lease) live() bool { return n.idleSweeps <= sweepsPerAbsence }
 // number must have been out of use in every round that the ledger remembers.
 func (l *Ledger) nextNumber() uint32 {
 	switch {
-	case l.factored() && l.Clients() >= federation.MaxFactoredMembers:
-		return 0
 	case len(l.freeNumbers) > 0 && l.leases[l.freeNumbers[0]-1].endedInRound+quarantineRounds < l.firstRound:
 		return l.freeNumbers[0]
 	case len(l.leases) < MaxClients:

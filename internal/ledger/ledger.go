@@ -46,12 +46,14 @@ type Ledger struct {
 	fed *federation.Federation
 	now time.Time // of the latest block; only five ClockVotes set it back
 
-	// rounds is empty until the era opens. From then on only the last two rounds
-	// lack a verdict, and the first numClosed rounds have closed.
+	// rounds is empty until the era opens. From then on all but the last two rounds are final.
+	// The first numDecided have a verdict, and the first numClosed have closed.
 	rounds     []*round
 	firstRound uint64 // the number of rounds[0]
+	numDecided int
 	numClosed  int
-	sizer      tableSizer
+	sizer      wholeSizer
+	sliceSize  int
 
 	servers [federation.Size]serverState
 
@@ -111,7 +113,7 @@ func votersFor(votes [federation.Size][32]byte, hash [32]byte) (voters serverSet
 
 // New returns the founding ledger, before the first block. For a later era, use [NewEra].
 func New(fed *federation.Federation) *Ledger {
-	l := &Ledger{fed: fed, sizer: newSizer(fed), now: time.UnixMilli(0).UTC(), registry: newRegistry()}
+	l := &Ledger{fed: fed, sliceSize: SliceSize, now: time.UnixMilli(0).UTC(), registry: newRegistry()}
 	for _, n := range fed.Newsrooms {
 		l.setNewsroom(Newsroom{Newsroom: n})
 	}
@@ -152,6 +154,7 @@ func (l *Ledger) Apply(blockTime time.Time, statements []Signed) {
 	l.dropPublished()
 	l.closeRounds()
 	l.decideRounds()
+	l.finalizeRounds()
 	l.setSnapshotHash()
 }
 
@@ -170,6 +173,7 @@ func (l *Ledger) openEra() {
 	l.rounds, l.numClosed = []*round{{closedAt: l.now}, {closedAt: l.now}}, 2
 	l.decide(l.rounds[0], record.Verdict{Outcome: record.Opening})
 	l.decide(l.rounds[1], record.Verdict{Outcome: record.Opening})
+	l.finalizeRounds()
 }
 
 func (e SealingKey) check(l *Ledger, from int) error {

@@ -61,24 +61,14 @@ func (e Move) apply(l *Ledger, from int) {
 	state.addresses, state.bucketFullAtRound = e.To, max(state.bucketFullAtRound, l.NextToClose())+roundsPerMove
 }
 
-// NextToClose returns the number of the oldest open round, or 0 before the first round opens.
+// NextToClose returns the first round that has not closed, whether or not it has terms yet.
 func (l *Ledger) NextToClose() uint64 { return l.firstRound + uint64(l.numClosed) }
 
 // FirstRound returns the first round that the ledger has not dropped, even before its era has opened.
 func (l *Ledger) FirstRound() uint64 { return l.firstRound }
 
-// NumFinal returns how many rounds may have been co-signed by now: those before the first that is
-// neither aborted nor confirmed.
-func (l *Ledger) NumFinal() uint64 {
-	final := l.firstRound
-	for _, view := range l.Rounds() {
-		if view.Verdict == nil || !view.Aborted() && !view.Confirmed() {
-			break
-		}
-		final++
-	}
-	return final
-}
+// NumFinal returns how many rounds are final, and so may have been co-signed by now.
+func (l *Ledger) NumFinal() uint64 { return l.firstRound + uint64(l.numFinal()) }
 
 // Moves returns the newest addresses that each server has announced. They are
 // zero for a server that has never moved.

@@ -142,7 +142,7 @@ func (e RemovalVote) apply(l *Ledger, from int) {
 
 type carriedRemoval struct {
 	member uint32 // index into clients
-	round  uint64 // the oldest round that was open
+	round  uint64 // the next round to close
 }
 
 // A Removal is a motion to remove a member. It has carried, or has fewer than five votes so far.
@@ -150,7 +150,7 @@ type Removal struct {
 	Name     string            `json:"newsroom"`
 	Newsroom ed25519.PublicKey `json:"newsroom_key"`
 	Serial   uint32            `json:"invitation"`
-	Round    uint64            `json:"round,omitempty"`   // the oldest open round when it carried
+	Round    uint64            `json:"round,omitempty"`   // the next round to close when it carried
 	Servers  []int             `json:"servers,omitempty"` // its voters, until it carries
 }
 

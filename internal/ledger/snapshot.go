@@ -22,7 +22,7 @@ func (l *Ledger) Snapshot() []byte {
 // Restore is the inverse of [Ledger.Snapshot]. It refuses a state that would
 // crash the ledger, but cannot detect a false state: for that, three servers must vouch for it.
 func Restore(fed *federation.Federation, snapshot []byte) (*Ledger, error) {
-	l := &Ledger{fed: fed, sizer: newSizer(fed)}
+	l := &Ledger{fed: fed, sliceSize: SliceSize}
 	if !coder.Parse(snapshot, l.serialize) || !l.reindex() {
 		return nil, errors.New("the ledger's snapshot is damaged, or of another federation or version")
 	}
@@ -86,10 +86,11 @@ func (l *Ledger) serializeServer(c *coder.Coder, n int) {
 }
 
 func (l *Ledger) serializeRounds(c *coder.Coder) {
+	coder.Number(c, &l.numDecided, 1)
 	coder.Number(c, &l.numClosed, 1)
 	coder.Length(c, &l.rounds, maxUnpublished+2, 1)
 	c.Require(l.firstRound < 1<<63 && len(l.rounds) != 1 &&
-		l.numDecided() <= l.numClosed && l.numClosed <= min(len(l.rounds), maxUnpublished))
+		l.numFinal() <= l.numDecided && l.numDecided <= l.numClosed && l.numClosed <= min(len(l.rounds), maxUnpublished))
 	for i := range l.rounds {
 		if c.Reading() {
 			l.rounds[i] = new(round)
@@ -98,12 +99,12 @@ func (l *Ledger) serializeRounds(c *coder.Coder) {
 		serializeTerms(c, &r.terms)
 		serializeBuckets(c, &r.buckets)
 		switch {
-		case i < l.numDecided():
+		case i < l.numDecided:
 			c.Time(&r.closedAt)
 			c.Time(&r.decidedAt)
 			serializeOptionalVerdict(c, &r.verdict)
 			c.Require(r.verdict != nil)
-			r.commitments.serialize(c, true)
+			r.commitments.serialize(c)
 			r.openedHashes.serialize(c)
 			coder.Number(c, &r.voidVotes, 1)
 		case i < l.numClosed:
@@ -113,7 +114,7 @@ func (l *Ledger) serializeRounds(c *coder.Coder) {
 				c.Fixed(r.ballots[k][:])
 			}
 			serializeOptionalVerdict(c, &r.agreedVerdict)
-			r.commitments.serialize(c, false)
+			r.commitments.serialize(c)
 			r.auditHashes.serialize(c)
 			coder.Number(c, &r.voidVotes, 1)
 		default:

@@ -89,7 +89,8 @@ type NewsroomVote struct {
 // statementKinds has a zero value of each type of statement, at the index of its kind.
 var statementKinds = []Statement{
 	1: Holdings{}, Close{}, VerdictVote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, NewsroomVote{},
-	9: CommitTags{}, CommitTexts{}, Move{}, Stall{}, Opened{}, VoidVote{}, Audited{},
+	9:  Commit{},
+	11: Move{}, Stall{}, Opened{}, VoidVote{}, Audited{},
 	19: ClockVote{},
 	20: ChangeVote{}, SuccessionSignature{}, Rejoin{}, Cancel{}, RemovalVote{},
 	26: Absent{}, Withholding{},
@@ -103,8 +104,6 @@ func (Published) kind() uint8    { return 5 }
 func (SealingKey) kind() uint8   { return 6 }
 func (Enrol) kind() uint8        { return 7 }
 func (NewsroomVote) kind() uint8 { return 8 }
-func (CommitTags) kind() uint8   { return 9 }
-func (CommitTexts) kind() uint8  { return 10 }
 func (Stall) kind() uint8        { return 12 }
 
 func (e Close) serialize(c *coder.Coder) Statement     { coder.Number(c, &e.Round, 8); return e }
@@ -122,19 +121,6 @@ func (e VerdictVote) serialize(c *coder.Coder) Statement {
 	coder.Number(c, &e.Round, 8)
 	serializeVerdict(c, &e.Verdict)
 	c.Require(!decidedByLedger(e.Verdict.Outcome))
-	return e
-}
-
-func (e CommitTags) serialize(c *coder.Coder) Statement {
-	coder.Number(c, &e.Round, 8)
-	c.Fixed(e.Hash[:])
-	return e
-}
-
-func (e CommitTexts) serialize(c *coder.Coder) Statement {
-	coder.Number(c, &e.Round, 8)
-	c.Fixed(e.Ballot[:])
-	c.Fixed(e.Hash[:])
 	return e
 }
 

@@ -69,7 +69,7 @@ func serializeChange(c *coder.Coder, change *federation.Change) {
 // eraChange is the ledger's part in changes of era.
 type eraChange struct {
 	keyQuorumAt  time.Time // when five servers first had sealing keys
-	lastCapacity int       // of the last table before a change; the first table after it is no smaller
+	lastCapacity int       // of the last whole table before a change; the first table after it is no smaller
 	changeVotes  pendingVotes[ChangeVote]
 	// succession is nil until a change carries. Its SnapshotHash is set once the ledger is frozen.
 	succession *federation.Succession
@@ -144,14 +144,14 @@ func (l *Ledger) inNextEra(round uint64) bool {
 	return l.succession != nil && round >= l.succession.First
 }
 
-// Frozen reports whether the era's last round is decided. From then on the next era's snapshot
-// is fixed, and only statements that publish a decided round, or end the era, have any effect.
-func (l *Ledger) Frozen() bool { return l.inNextEra(l.firstRound + uint64(l.numDecided())) }
+// Frozen reports whether the era's last round is final. From then on the next era's snapshot
+// is fixed, and only statements that publish a round, or end the era, have any effect.
+func (l *Ledger) Frozen() bool { return l.inNextEra(l.NumFinal()) }
 
 // checkStatement applies the rule for a frozen ledger, and then the statement's own check.
 func (l *Ledger) checkStatement(s Signed) error {
 	switch s.Statement.(type) {
-	case CommitTexts, Opened, VoidVote, Published, SuccessionSignature, ChangeVote:
+	case Published, SuccessionSignature, ChangeVote:
 		// A ChangeVote is refused too, but its own check gives a better reason.
 	default:
 		if l.Frozen() {

@@ -8,11 +8,12 @@ import (
 
 // wholeSizer sizes whole tables. Demand that the largest table cannot carry lowers the chance.
 type wholeSizer struct {
-	fed    *federation.Federation
 	demand int // in the latest round that had a count
 }
 
-func (s *wholeSizer) next(v *record.Verdict, own, newest record.Terms) (capacity int, chance uint32) {
+// next is called once for each final round N, in order, with its terms (own) and those of round N+1
+// (newest). It sizes round N+2.
+func (s *wholeSizer) next(fed *federation.Federation, v *record.Verdict, own, newest record.Terms) (capacity int, chance uint32) {
 	before := s.demand
 	if v.Outcome == record.Published || v.Outcome == record.Overfull {
 		s.demand = estimateDemand(v, own.Chance)
@@ -24,9 +25,9 @@ func (s *wholeSizer) next(v *record.Verdict, own, newest record.Terms) (capacity
 		wanted = min(wanted, c)
 	}
 
-	capacity, chance = s.fed.Capacity, record.Certain
+	capacity, chance = fed.Capacity, record.Certain
 	if v.Outcome != record.Opening {
-		capacity = s.capacity(newest.Capacity, wanted+min(v.Unrecovered, MaxClients))
+		capacity = nextCapacity(fed, newest.Capacity, wanted+min(v.Unrecovered, MaxClients))
 	}
 	if overflows(wanted, capacity) {
 		chance = uint32(max(1, int64(capacity)*record.Certain/int64(wanted)))
@@ -47,17 +48,17 @@ func estimateDemand(v *record.Verdict, chance uint32) int {
 // a steady load at capacity from growing the table.
 func overflows(posts, capacity int) bool { return 5*posts > 6*capacity }
 
-// capacity grows at once and shrinks by a quarter a round. Above the
+// nextCapacity grows at once and shrinks by a quarter a round. Above the
 // federation's own capacity the table follows the need down: every client pays for
 // the table in every round, and one burst must not leave the table large for good.
-func (s *wholeSizer) capacity(now, needed int) int {
+func nextCapacity(fed *federation.Federation, now, needed int) int {
 	switch {
 	case overflows(needed, now):
-		return min(needed, s.fed.Ceiling)
+		return min(needed, fed.Ceiling)
 	case 2*needed < now:
-		return max(3*now/4, s.fed.QuietCapacity)
-	case needed < now && now > s.fed.Capacity:
-		return max(3*now/4, needed, s.fed.Capacity)
+		return max(3*now/4, fed.QuietCapacity)
+	case needed < now && now > fed.Capacity:
+		return max(3*now/4, needed, fed.Capacity)
 	}
 	return now
 }

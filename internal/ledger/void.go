@@ -3,7 +3,6 @@ package ledger
 import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
-	"github.com/lanternwall/lanternwall/record"
 )
 
 // A round with a verdict to publish ends in one of two records: a record with its posts, or
@@ -14,7 +13,7 @@ import (
 // Opened says that the server has opened a round's texts, and has the record on disk.
 type Opened struct {
 	Round uint64
-	Hash  [32]byte // the SHA-256 of [record.Record.Marshal]
+	Hash  [32]byte // the SHA-256 of the marshalled record, without the next terms
 }
 
 // VoidVote is an operator's vote to end a round without its posts. A server never casts it
@@ -56,8 +55,8 @@ func (v *hashVotes) agreed() [32]byte {
 
 // unconfirmedRound returns round n if it has a verdict to publish, and is neither confirmed nor void.
 func (l *Ledger) unconfirmedRound(n uint64) *round {
-	r := l.findRound(n, 0, l.numDecided())
-	if r == nil || r.verdict.Outcome != record.Published || r.openedHashes.agreed() != [32]byte{} || r.voidVotes.quorum() {
+	r := l.findRound(n, 0, l.numDecided)
+	if r == nil || r.ended() {
 		return nil
 	}
 	return r
