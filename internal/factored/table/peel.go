@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"crypto/subtle"
 	"slices"
 
@@ -8,125 +9,66 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// Peel returns the tags in a table of tags, in ascending order. It reports false if
-// something is left in the table. It ends on any input.
-func Peel(w Width, table []byte) (tags []gf.Element, ok bool) {
-	type cell struct{ tag, cube gf.Element }
-	cells, queue := make([]cell, w.Cells()), make([]int, w.Cells())
-	for i := range cells {
-		var b [TagSize]byte
-		column(b[:], table, i)
-		cells[i], queue[i] = cell{gf.At(b[:], 0), gf.At(b[:], 1)}, i
-	}
-	for ; len(queue) > 0 && len(tags) < len(cells); queue = queue[1:] {
-		// Two or three different tags never pass this test, and more pass it by a
-		// chance of about 2⁻⁶⁴.
-		c := cells[queue[0]]
-		if c.tag == 0 || c.cube != c.tag.Cube() {
-			continue
-		}
-		tags = append(tags, c.tag)
-		for lane := range Lanes {
-			i := w.index(c.tag, lane)
-			cells[i] = cell{cells[i].tag ^ c.tag, cells[i].cube ^ c.cube}
-			queue = append(queue, i)
-		}
-	}
-	slices.Sort(tags)
-	if slices.ContainsFunc(cells, func(c cell) bool { return c != cell{} }) {
-		return nil, false
-	}
-	return tags, true
+// Peeled is what could be taken out of some sheets.
+type Peeled struct {
+	Tags     []gf.Element  // in the order of peeling; those of invalid texts too
+	Posts    []record.Post // the valid ones, sorted
+	Complete bool          // whether every byte was zero afterwards
 }
 
-// ascending reports whether each tag is greater than the one before, and than zero.
-func ascending(tags []gf.Element) bool {
-	var last gf.Element
-	for _, tag := range tags {
-		if tag <= last {
-			return false
-		}
-		last = tag
+// Peel takes apart a round's first sheet. It ends on any input of the right length.
+func (s *Shape) Peel(sheet []byte) Peeled { return s.PeelSheets(1, sheet) }
+
+// PeelSheets takes apart g sheets. It ends on any input of the right length.
+func (s *Shape) PeelSheets(g int, sheets []byte) Peeled {
+	p, size := Peeled{Complete: true}, len(sheets)/g
+	cells := make([]byte, size)
+	for n := range g {
+		transpose(cells, sheets[n*size:][:size], s.Cells())
+		s.peel(&p, cells, n, g)
+		p.Complete = p.Complete && bytes.Count(cells, []byte{0}) == size
 	}
-	return true
+	record.Sort(p.Posts)
+	return p
 }
 
-// column copies a cell out of a table.
-func column(cell, table []byte, i int) {
-	cells := len(table) / len(cell)
-	for row := range cell {
-		cell[row] = table[row*cells+i]
-	}
-}
-
-// A Plan says how to take apart the table of texts that goes with some tags.
-type Plan struct {
-	Width Width
-	steps []step
-}
-
-// A step takes a post from a cell in which that post is alone.
-type step struct {
-	tag  gf.Element
-	cell int
-}
-
-// NarrowestPlan returns the plan for the least width, up to most, at which all the tags peel.
-// It reports false if there is none, or if a tag is zero, repeats or is out of order.
-func NarrowestPlan(tags []gf.Element, most Width) (*Plan, bool) {
-	for w := MinWidth; w <= most && ascending(tags); w *= 2 {
-		if steps := peelOrder(w, tags); len(steps) == len(tags) {
-			return &Plan{w, steps}, true
-		}
-	}
-	return nil, false
-}
-
-// peelOrder peels as many of the tags as it can.
-func peelOrder(w Width, tags []gf.Element) (steps []step) {
-	counts, sums, queue := make([]int, w.Cells()), make([]gf.Element, w.Cells()), make([]int, w.Cells())
-	add := func(tag gf.Element, count int) {
-		for lane := range Lanes {
-			counts[w.index(tag, lane)] += count
-			sums[w.index(tag, lane)] ^= tag
-		}
-	}
-	for _, tag := range tags {
-		add(tag, 1)
-	}
+// peel takes what it can out of sheet n of g, which is stored cell by cell.
+func (s *Shape) peel(p *Peeled, cells []byte, n, g int) {
+	size := len(cells) / s.Cells()
+	queue, payload := make([]int, s.Cells()), make([]byte, size)
 	for i := range queue {
 		queue[i] = i
 	}
-	for ; len(queue) > 0; queue = queue[1:] {
-		if cell := queue[0]; counts[cell] == 1 {
-			tag := sums[cell]
-			steps = append(steps, step{tag, cell})
-			add(tag, -1)
-			for lane := range Lanes {
-				queue = append(queue, w.index(tag, lane))
-			}
+	for taken := 0; len(queue) > 0 && taken < s.Cells(); queue = queue[1:] {
+		// Two or three different tags never pass the test of the cube, and more pass it by a
+		// chance of about 2⁻⁶⁴.
+		i := queue[0]
+		tag := gf.At(cells[i*size:], 0)
+		if tag == 0 || s.Cell(tag, i/s.Width) != i%s.Width || s.Sheet(tag, g) != n ||
+			gf.At(cells[i*size:], 1) != tag.Cube() {
+			continue
+		}
+		copy(payload, cells[i*size:])
+		for lane := range Lanes {
+			i := lane*s.Width + s.Cell(tag, lane)
+			subtle.XORBytes(cells[i*size:], cells[i*size:], payload)
+			queue = append(queue, i)
+		}
+		taken++
+		p.Tags = append(p.Tags, tag)
+		if post, ok := (*Text)(payload[TagSize:]).Post(); ok {
+			p.Posts = append(p.Posts, post)
 		}
 	}
-	return steps
 }
 
-// Texts returns, sorted, the valid posts in a table of texts. It also reports whether
-// the tags account for the whole table, which fails only if two tags were equal.
-func (p *Plan) Texts(table []byte) (posts []record.Post, complete bool) {
-	cells := make([]Text, p.Width.Cells())
-	for i := range cells {
-		column(cells[i][:], table, i)
-	}
-	for _, s := range p.steps {
-		text := cells[s.cell]
-		for lane := range Lanes {
-			cell := cells[p.Width.index(s.tag, lane)][:]
-			subtle.XORBytes(cell, cell, text[:])
+// transpose copies a sheet that is stored row by row to one that is stored cell by cell.
+func transpose(dst, sheet []byte, cells int) {
+	rows, row := len(sheet)/cells, 0
+	for bytes := range slices.Chunk(sheet, cells) {
+		for i, b := range bytes {
+			dst[i*rows+row] = b
 		}
-		if post, ok := text.Post(); ok {
-			posts = append(posts, post)
-		}
+		row++
 	}
-	record.Sort(posts)
-	return posts, !slices.ContainsFunc(cells, func(t Text) bool { return t != Text{} })
 }

@@ -14,7 +14,7 @@ import (
 func For(fed *federation.Federation, round uint64, terms record.Terms) submission.Encoder {
 	switch fed.Tables {
 	case federation.Factored:
-		return claim.Encoder{Width: table.Width(terms.Capacity)}
+		return claim.Encoder{Shape: table.Standard}
 	case federation.Whole:
 		return upload.For(fed.ID(), round, terms)
 	}
