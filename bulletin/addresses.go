@@ -65,7 +65,7 @@ func (r *Reader) losingTouch() bool {
 
 // learnFrom takes what is new in one server's or mirror's copy of the federation's file.
 func (r *Reader) learnFrom(ctx context.Context, base string) {
-	file, _, _ := r.get(ctx, base, "/federation.toml", federation.MaxFile)
+	file, _, _ := r.get(ctx, base, "/federation.toml", upTo(federation.MaxFile))
 	if other, err := federation.ParseCopy(file, r.Federation().ID()); err == nil {
 		if err := r.Learn(other); err != nil { // which only a fork can cause
 			r.forked.Store(true)

@@ -47,7 +47,7 @@ func (e maybeOutdatedError) Unwrap() error { return e.error }
 
 func (r *Reader) query(ctx context.Context, source int, req request) result {
 	base, era := r.url(source), r.Federation().Era()
-	b, took, err := r.get(ctx, base, req.path(), record.MaxRound)
+	b, took, err := r.get(ctx, base, req.path(), func(body io.Reader) ([]byte, error) { return r.readRound(ctx, base, body) })
 	var round *record.Round
 	if err == nil {
 		round, err = r.verify(b, req)
@@ -111,9 +111,16 @@ func (r *Reader) checkProxy() (err error) {
 	return err
 }
 
-// get returns the body at a source's path, of which it reads at most one byte over limit, and how long
-// the body took.
-func (r *Reader) get(ctx context.Context, base, path string, limit int64) ([]byte, time.Duration, error) {
+// A bodyReader takes what it will of a response's body.
+type bodyReader func(io.Reader) ([]byte, error)
+
+// upTo reads at most one byte over limit.
+func upTo(limit int) bodyReader {
+	return func(body io.Reader) ([]byte, error) { return io.ReadAll(io.LimitReader(body, int64(limit)+1)) }
+}
+
+// get returns the body at a source's path, and how long the body took.
+func (r *Reader) get(ctx context.Context, base, path string, read bodyReader) ([]byte, time.Duration, error) {
 	if err := r.paused(base); err != nil {
 		return nil, 0, err
 	}
@@ -142,7 +149,7 @@ func (r *Reader) get(ctx context.Context, base, path string, limit int64) ([]byt
 	if response.StatusCode == http.StatusOK {
 		// All the sources may be sending at once, and then each has only its share of the line.
 		body, began := watchedBody{response.Body, timer, time.Duration(r.sources) * requestTimeout}, time.Now()
-		b, err := io.ReadAll(io.LimitReader(body, limit+1))
+		b, err := read(body)
 		return b, time.Since(began), err
 	}
 	io.CopyN(io.Discard, response.Body, maxHeaders) // so that the connection can be used again

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/client/session"
 	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
@@ -127,6 +128,9 @@ const (
 	// Missed means that the client has missed 20 rounds while the post waited. Whoever kept the client out
 	// may be watching for a post that is plainly old.
 	Missed = outbox.Missed
+	// Unrecovered means that the post is missing from a round of factored tables in which some posts could
+	// not be read. Two lying servers may have read it, as with Voided.
+	Unrecovered = outbox.Unrecovered
 )
 
 // SendAgain lets a [Kept] post go, with the guards that it had. That can identify its owner, so
@@ -306,7 +310,9 @@ func (q *queue) Settle(res session.Result) {
 	for _, id := range q.state.Outbox.Count(r.Number, res.Missed, q.fed.Period, time.Now()) {
 		q.events.add(Event{Kind: Kept, Post: PostID(id), Reason: Missed, Why: Missed.Why()})
 	}
-	evidence := outbox.Evidence{Federation: q.id.Federation, Included: res.Included, Digests: res.Digests}
+	evidence := outbox.Evidence{
+		Federation: q.id.Federation, WholeTables: q.fed.Tables == federation.Whole, Included: res.Included, Digests: res.Digests,
+	}
 	id, published, kept := q.state.Outbox.Settle(r, evidence)
 	if b := &q.built[r.Number%2]; b.round == r.Number {
 		b.atHome = false

@@ -57,8 +57,10 @@ func (n *network) Dial(l *session.Link, server int) session.Socket {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		k.start(conn)
-		for more := true; more; {
-			more = k.deliver(conn.Receive(update.Limit(n.id.Reads)))
+		for more, limit := true, update.Limit(n.id.Reads); more; {
+			m, err := conn.Receive(limit)
+			limit = max(limit, update.Heralded(n.fed, n.id.Reads, m))
+			more = k.deliver(m, err)
 		}
 	})
 	return k

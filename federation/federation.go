@@ -50,7 +50,7 @@ type Federation struct {
 	Tables Tables
 	// Capacity is the number of posts that the first rounds are sized for. With
 	// demand, a whole table moves between QuietCapacity and Ceiling. Factored
-	// tables have neither: they never shrink below their first size.
+	// tables have neither, and ignore Capacity: they take any number of posts.
 	Capacity, QuietCapacity, Ceiling int
 	// MinCrowd is the fewest participants for which a round may be opened.
 	MinCrowd int

@@ -132,12 +132,14 @@ func TestBadFiles(t *testing.T) {
 	}
 }
 
-func TestFactoredTablesCarryThreeTimesTheCapacity(t *testing.T) {
-	for capacity, want := range map[int]int{1: 2048, 2048: 2048, 2049: 4096, 32768: 32768} {
+func TestAFactoredFederationKeepsItsCapacityInItsID(t *testing.T) {
+	ids := map[[32]byte]bool{}
+	for _, capacity := range []int{1, 2048, 2049, 32768} {
 		made := federationtest.New(federationtest.Options{Tables: federation.Factored, Capacity: capacity})
-		if f := must.Get(federation.Parse(made.Marshal())); f.ID() != made.ID() || f.LeastWidth() != want {
-			t.Errorf("capacity %d: width %d, want %d, from\n%s", capacity, f.LeastWidth(), want, made.Marshal())
+		if f := must.Get(federation.Parse(made.Marshal())); f.ID() != made.ID() || ids[f.ID()] {
+			t.Errorf("capacity %d is lost, from\n%s", capacity, made.Marshal())
 		}
+		ids[made.ID()] = true
 	}
 	if _, err := federationtest.Make(federationtest.Options{Tables: federation.Factored, Capacity: 32769}); err == nil {
 		t.Error("a capacity was accepted that the widest table cannot carry three times")

@@ -21,16 +21,9 @@ const (
 const (
 	// MaxCapacity is the most posts that a whole table can be sized for.
 	MaxCapacity = 7000
-
-	// MinWidth and MaxWidth bound the number of cells in each lane of a
-	// factored table. It is always a power of two.
-	MinWidth, MaxWidth = 2048, 32768
-	// PostsPerWidth times a factored table's width is its limit: the most posts
-	// that it is sure to carry.
-	PostsPerWidth = 3
-	// MaxFactoredMembers is how many members can have a number at once, if tables are factored. It is
-	// the widest table's limit, so that they cannot overfill it.
-	MaxFactoredMembers = PostsPerWidth * MaxWidth
+	// maxIgnoredCapacity bounds the capacity in the file of a federation with factored tables, which
+	// is part of its ID and has no other effect.
+	maxIgnoredCapacity = 32768
 )
 
 // Validate returns an error unless t is one of the two kinds.
@@ -63,7 +56,7 @@ func (f *Federation) SetDefaults() {
 func (f *Federation) validateTables() error {
 	maxCapacity := MaxCapacity
 	if f.Tables == Factored {
-		maxCapacity = MaxWidth
+		maxCapacity = maxIgnoredCapacity
 	}
 	switch {
 	case f.Capacity < 1 || f.Capacity > maxCapacity:
@@ -78,22 +71,4 @@ func (f *Federation) validateTables() error {
 		return fmt.Errorf("the ceiling must be from the capacity to %d", maxCapacity)
 	}
 	return nil
-}
-
-// LeastWidth returns the narrowest factored table that f uses. Its limit is at
-// least three times the capacity.
-func (f *Federation) LeastWidth() int { return WidthFor(3 * f.Capacity) }
-
-// WidthForMembers returns the narrowest factored table with room for a post from each member, and
-// from a fiftieth more, who may enrol before the round closes.
-func WidthForMembers(members int) int { return WidthFor(members + members/50) }
-
-// WidthFor returns the narrowest factored table whose limit is at least posts,
-// or the widest if there is none.
-func WidthFor(posts int) int {
-	width := MinWidth
-	for width < MaxWidth && PostsPerWidth*width < posts {
-		width *= 2
-	}
-	return width
 }

@@ -13,19 +13,19 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/mod/sumdb/tlog"
-
-	"github.com/lanternwall/lanternwall/federation"
 )
 
 const version = 1
 
-// The limits on a round follow from the largest table. A limit that a real round
+// The limits on a round follow from the largest federation. A limit that a real round
 // could pass would stop the bulletin for good.
 const (
-	// MaxPosts is the number of cells in the largest table, four lanes of the
-	// greatest width. No table yields more posts than it has cells.
-	MaxPosts = 4 * federation.MaxWidth
-	// MaxConvicted is the most clients that a federation can ever enrol.
+	// MaxPosts leaves room for a post from each member that can have a number.
+	MaxPosts = 500_000
+	// MaxUnprovenPosts is how many posts a reader makes room for on one server's word. For more, it
+	// first checks that five servers have signed a round that lists so many.
+	MaxUnprovenPosts = 1 << 17
+	// MaxConvicted is the most clients that a round can have.
 	MaxConvicted = 500_000
 
 	maxFixed    = 256 // numbers, lengths and hashes
@@ -35,7 +35,7 @@ const (
 
 	// MaxBrief bounds an encoded brief, and a round without its posts: 2.5 MB.
 	MaxBrief = maxFixed + 4*MaxConvicted + maxKeys + maxEvidence
-	// MaxRound bounds an encoded round: 24.5 MB.
+	// MaxRound bounds an encoded round: 86.5 MB.
 	MaxRound = MaxBrief + MaxPosts*maxPost
 )
 

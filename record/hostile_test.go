@@ -17,7 +17,7 @@ func TestHostileInputIsRefusedBeforeJSONIsDecoded(t *testing.T) {
 	for name, extra := range map[string]string{
 		"lists":   strings.Repeat("[", 9990) + strings.Repeat("]", 9990),
 		"objects": strings.Repeat(`{"a":`, 9990) + "1" + strings.Repeat("}", 9990),
-		"values":  "[" + strings.Repeat("[],", 1<<20) + "[]]",
+		"values":  "[" + strings.Repeat("[],", 3<<20) + "[]]",
 	} {
 		file := `{"a":` + extra + `,"b":` + extra + "," + string(honest[1:])
 		err := json.Unmarshal([]byte(file), new(record.Round))

@@ -75,7 +75,7 @@ func comparePosts(a, b Post) int {
 // Terms are what a client must know to take part in a round.
 type Terms struct {
 	Deadline    time.Time          // when the round stops taking submissions
-	Capacity    int                // the posts its table is made for; a factored table's width
+	Capacity    int                // the posts that a whole table is made for; zero with factored tables
 	Chance      uint32             // out of Certain: how likely a waiting post is to be sent
 	SealingKeys [numServers][]byte // indexed by server-1; nil if the server has none
 }
@@ -93,7 +93,7 @@ const (
 	Published Outcome = iota + 1
 	Opening           // an era's first two rounds, which only carry the first terms
 	TooFew            // the crowd was too small to hide in
-	Overfull          // more posts than the table can decode
+	Overfull          // more posts than a whole table can decode
 	GaveUp            // the servers reached no verdict in time
 	Stalled           // the servers could not take uploads for much of its time
 	Voided            // its texts could not be opened, and five operators ended it
@@ -142,15 +142,15 @@ func (o Outcome) Reason() string {
 	return ""
 }
 
-// A Verdict is the result of a round's audit, on which five servers agree
-// before any text is opened.
+// A Verdict is the result of a round's audit, on which five servers agree before any text is opened.
+// With factored tables, Count and Unrecovered are zero until the posts are opened.
 type Verdict struct {
 	Outcome      Outcome
 	Participants int      // clients admitted and not convicted
 	Count        int      // how many of them sent a post
-	Unrecovered  int      // posts whose texts the table did not determine
+	Unrecovered  int      // posts whose texts the table did not determine; with factored tables, 1 for any number
 	Convicted    []uint32 // clients whose tables were malformed, ascending
-	Sum          [32]byte // hash of the ciphertext sum and the tags
+	Sum          [32]byte // hash of the ciphertext sum and the tags; with factored tables, of the audit's coin
 }
 
 // A Record is everything the federation says about one round.

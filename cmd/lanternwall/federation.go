@@ -83,7 +83,7 @@ func rulesFlags(cmd *cobra.Command) func() (federation.Federation, error) {
 		"how long a member may be away before it expires and must rejoin (default 2160h, 90 days)")
 	flags.StringVar((*string)(&rules.Tables), "tables", string(federation.DefaultTables),
 		"the `KIND` of table that clients send: factored or whole")
-	flags.IntVar(&rules.Capacity, "capacity", 1000, "the posts that a round is sized for")
+	flags.IntVar(&rules.Capacity, "capacity", 1000, "the posts that a whole table is sized for; factored tables ignore it")
 	flags.IntVar(&rules.QuietCapacity, "quiet-capacity", 0,
 		"the least that a whole table shrinks to (default: the capacity)")
 	flags.IntVar(&rules.Ceiling, "ceiling", 0,

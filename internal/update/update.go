@@ -14,10 +14,10 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// Limit returns the length of the longest update, for a client that reads or not.
+// Limit returns the length of the longest update that needs no herald, for a client that reads or not.
 func Limit(reads bool) int {
 	if reads {
-		return record.MaxRound + wire.MaxControlMessage
+		return record.MaxSize(record.MaxUnprovenPosts) + wire.MaxControlMessage
 	}
 	return record.MaxBrief + record.MaxPosts*record.DigestSize + wire.MaxControlMessage
 }

@@ -56,15 +56,19 @@ func EraSnapshot(fed *federation.Federation, snapshot []byte) []byte {
 		}
 	}
 	c.keep(16 + 8) // the ticket, and the time since the last sweep
-	// What the rule for the terms remembers.
-	if fed.Tables == federation.Factored {
-		c.keep(2)
-	} else {
-		c.keep(4)
+	// The rule for the terms remembers something only of whole tables.
+	tableSize := func(factored, whole int) {
+		if fed.Tables == federation.Whole {
+			c.keep(whole)
+			return
+		}
+		c.drop(factored)
+		c.add(make([]byte, whole)...)
 	}
+	tableSize(2, 4)   // the demand
 	c.keep(8)         // the first round
 	c.drop(1 + 4 + 8) // no rounds, and no wait for sealing keys
-	c.keep(2)         // the last table's capacity
+	tableSize(2, 2)   // the last table's capacity
 	return c.converted
 }
 

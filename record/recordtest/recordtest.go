@@ -26,7 +26,7 @@ func (l *Log) Record(texts ...string) record.Record {
 	closed := time.Date(2027, time.January, 4, 9, 0, 0, 0, time.UTC).Add(time.Duration(number) * fed.Period)
 	capacity := fed.Capacity
 	if fed.Tables == federation.Factored {
-		capacity = fed.LeastWidth()
+		capacity = 0
 	}
 	r := record.Record{
 		Number:  uint64(number),

@@ -177,7 +177,7 @@ func printRound(w io.Writer, r *record.Round, asJSON bool) error {
 	var b bytes.Buffer
 	b.WriteString(headline(record.Summary{Number: r.Number, Outcome: r.Outcome, Closed: r.Closed, Participants: r.Participants, Posts: len(r.Posts)}))
 	if r.Outcome == record.Published && r.Unrecovered > 0 {
-		fmt.Fprintf(&b, ", %d more to be sent again", r.Unrecovered)
+		fmt.Fprintf(&b, ", %d or more unread", r.Unrecovered)
 	}
 	if len(r.Convicted) > 0 {
 		fmt.Fprintf(&b, ", %d excluded", len(r.Convicted))

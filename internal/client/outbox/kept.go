@@ -25,21 +25,27 @@ const (
 	Upgraded
 	// Missed means that the client has missed [MaxMissed] rounds while the post waited.
 	Missed
+	// Unrecovered means that the post is missing from a factored round in which some posts could not be
+	// read. Servers that take out their own posts may read it all the same.
+	Unrecovered
 
-	allReasons = Missed<<1 - 1
+	allReasons = Unrecovered<<1 - 1
 )
 
 // MaxMissed is how many published rounds a client may miss before its waiting posts are kept.
 const MaxMissed = 20
 
-// gravest returns the one of a set of reasons that the owner is told: Copied, or else the first.
+// gravest returns the one of a set of reasons that the owner is told: Copied, then those for which
+// servers may have read the post, and then the first.
 func (r Reason) gravest() Reason {
 	r &^= Voided & (r >> 1)
+	r &^= (ChangesLost | Upgraded | Missed) & -(r / Unrecovered)
 	return r & -r
 }
 
 var whyKept = map[Reason]string{
 	Voided:      "its round was voided, and servers may have read it: sending it again could identify you",
+	Unrecovered: "its round could not be read in full, and servers may have read it: sending it again could identify you",
 	Copied:      "another copy of the folder may have published it already: sending it again could identify you",
 	ChangesLost: "the folder has lost its newest changes, so you may have cancelled it: send it only if you still want it published",
 	Upgraded:    "it was written with an older version of Lanternwall: send it, unless you have also used a backup or a copy of this folder",

@@ -182,9 +182,10 @@ func (o *Outbox) Take(t NextRound) (taken Post) {
 
 // Evidence shows what became of a post that was sent in a round.
 type Evidence struct {
-	Federation [32]byte
-	Included   bool           // a receipt and the record show that the submission was published,
-	Digests    record.Digests // or else these are all the round's digests
+	Federation  [32]byte
+	WholeTables bool           // an unrecovered post then goes again by itself
+	Included    bool           // a receipt and the record show that the submission was published,
+	Digests     record.Digests // or else these are all the round's digests
 }
 
 // Settle applies a verified record. It returns the ID of the post that was sent
@@ -206,6 +207,10 @@ func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool
 	sent.sent, sent.round, sent.Nonce = 0, r.Number+2, 0
 	if r.Outcome == record.Voided {
 		sent.kept |= Voided
+	}
+	// A receipt makes no difference: the entry may have kept it back.
+	if r.Outcome == record.Published && r.Unrecovered > 0 && !e.WholeTables {
+		sent.kept |= Unrecovered & Reason(listed-1)
 	}
 	var gone [Slots]int
 	for i := range o.slots {

@@ -53,13 +53,15 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		p := box.Take(next)
 		for _, tables := range []federation.Tables{federation.Whole, federation.Factored} {
 			fed := &federation.Federation{Tables: tables}
-			encoder.For(fed, 5, record.Terms{Capacity: federation.MinWidth}).Fill(submission.NewDraft(fed.ID(), 5, 1), &p.Padded)
+			encoder.For(fed, 5, record.Terms{Capacity: 2048}).Fill(submission.NewDraft(fed.ID(), 5, 1), &p.Padded)
 		}
 		box.Sweep()
 		box.Snapshot()
 		posts := []record.Post{{Text: "a", Nonce: 9}, {Text: "y", Nonce: nonces(9).of(&Post{ID: 2}, 5)}, {Text: long, Nonce: nonces(9).of(&Post{ID: 1}, 5)}}
 		r := &record.Record{Number: 5, Verdict: record.Verdict{Outcome: record.Published}, Posts: posts}
+		r.Unrecovered = 1
 		box.Settle(r, byDigests(r))
+		r.Unrecovered = 0
 		box.SettleCopy(r, byDigests(r), nonces(9))
 		box.Take(anyRound(6, 9))
 		box.Sweep()

@@ -21,6 +21,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/server/https"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
@@ -291,16 +292,15 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 		fmt.Fprintf(w, "Tables are whole, and made for %d posts: %d when it is quiet, and at most %d. Members can jam them.\n",
 			f.Capacity, f.QuietCapacity, f.Ceiling)
 	} else {
-		fmt.Fprintf(w, "Tables are factored, for a capacity of %d. They take a burst of %d posts, and grow with the members.\n",
-			f.Capacity, federation.PostsPerWidth*f.LeastWidth())
-		invitations := 0
-		for _, n := range f.Newsrooms {
-			invitations += n.Quota
-		}
-		if invitations > federation.MaxFactoredMembers {
-			fmt.Fprintf(w, "The quotas add up to %d, but no table has room for more than %d members. While there are that many, nobody can join.\n",
-				invitations, federation.MaxFactoredMembers)
-		}
+		fmt.Fprintf(w, "Tables are factored, and take a post from every member. The file's capacity, %d, has no effect.\n", f.Capacity)
+	}
+	invitations := 0
+	for _, n := range f.Newsrooms {
+		invitations += n.Quota
+	}
+	if invitations > ledger.MaxClients {
+		fmt.Fprintf(w, "The quotas add up to %d, but a federation has room for %d members. While there are that many, nobody can join.\n",
+			invitations, ledger.MaxClients)
 	}
 	fmt.Fprint(w, "\nSERVER\tNAME\tCLIENTS\tPEERS\tBULLETIN\tVERSION\n")
 	for i, s := range f.Servers {

@@ -47,8 +47,8 @@ func TestAdvice(t *testing.T) {
 		{"All is well", 0, func(s *health.Status) { s.ListensAt, s.Announces = "[::]:7401", "a.example:7401" }},
 		{"Round 9 was aborted because too few", 1, func(s *health.Status) { s.CrowdTooSmall = true }},
 		{"All is well", 0, func(s *health.Status) { s.Enrolled = 100_000 }},
-		{"All is well", 0, func(s *health.Status) { s.Enrolled, s.MaxEnrolled = 98_303, 98_304 }},
-		{"no table has room for more than 98304", 1, func(s *health.Status) { s.Enrolled, s.MaxEnrolled = 98_304, 98_304 }},
+		{"All is well", 0, func(s *health.Status) { s.Enrolled, s.MaxEnrolled = 499_999, 500_000 }},
+		{"and room for 500000", 1, func(s *health.Status) { s.Enrolled, s.MaxEnrolled = 500_000, 500_000 }},
 		{"Version: v1.1.0\n", 0, func(s *health.Status) { s.Build = "v1.1.0" }},
 		{"ok         v1.0.0\n", 0, func(s *health.Status) { s.Peers[0].Build = "v1.0.0" }},
 		{"ok         v1↵<U+001B>[2J x\n", 0, func(s *health.Status) { s.Peers[0].Build = "v1\n\x1b[2J\tx" }},
@@ -226,12 +226,12 @@ func TestAMoveOutranksThoseThatABackupForgot(t *testing.T) {
 	}
 }
 
-func TestFoundersAreToldOfQuotasThatNoTableHasRoomFor(t *testing.T) {
-	for quota, want := range map[int]bool{federation.MaxFactoredMembers - 1: false, federation.MaxFactoredMembers: true} {
+func TestFoundersAreToldOfQuotasThatThereIsNoRoomFor(t *testing.T) {
+	for quota, want := range map[int]bool{499_999: false, 500_000: true} {
 		f := federationtest.New(federationtest.Options{Tables: federation.Factored}).Federation
 		f.Newsrooms = []federation.Newsroom{{Name: "Gazette", Quota: quota}, {Name: "Herald", Quota: 1}}
 		var out strings.Builder
-		if err := Describe(&out, f, nil); err != nil || strings.Contains(out.String(), "no table has room") != want {
+		if err := Describe(&out, f, nil); err != nil || strings.Contains(out.String(), "nobody can join") != want {
 			t.Errorf("with a quota of %d: %v\n%s", quota, err, &out)
 		}
 	}

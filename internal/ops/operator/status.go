@@ -86,7 +86,7 @@ func Assess(s *health.Status) Report {
 		r.advise("No newsroom can invite sources yet. Five operators must run `lanternwall vote quota CARD NUMBER`.")
 	}
 	if s.MaxEnrolled > 0 && s.Enrolled >= s.MaxEnrolled {
-		r.advise("The federation has %d members, and no table has room for more than %d. Nobody can join or rejoin until there are fewer. Tell the newsrooms, and found a second federation for the rest.",
+		r.advise("The federation has %d members, and room for %d. Nobody can join or rejoin until there are fewer. Tell the newsrooms, and found a second federation for the rest.",
 			s.Enrolled, s.MaxEnrolled)
 	}
 	if r.CrowdTooSmall {
@@ -236,8 +236,12 @@ func (r *Report) Print(out io.Writer) error {
 	fmt.Fprintf(w, "Rounds out: %d. Log height: %d (peers: %d). Clients: %d connected here, %d enrolled, %d expired.\n",
 		r.NextRound, r.Height, r.PeerHeight, r.Connections, r.Enrolled, r.Expired)
 	printTable(w, "ROUND\tSTAGE\tDEADLINE\tCAPACITY\tADMITTED", r.Rounds, func(round health.RoundStatus) string {
-		return fmt.Sprintf("%d\t%s\t%s\t%d\t%d",
-			round.Number, round.Stage, relativeTime(round.Deadline, r.Time), round.Capacity, round.Admitted)
+		capacity := "any" // with factored tables
+		if round.Capacity > 0 {
+			capacity = fmt.Sprint(round.Capacity)
+		}
+		return fmt.Sprintf("%d\t%s\t%s\t%s\t%d",
+			round.Number, round.Stage, relativeTime(round.Deadline, r.Time), capacity, round.Admitted)
 	})
 	printTable(w, "PEER\tNAME\tHEIGHT\tROUNDS OUT\tCONDITION\tVERSION", r.Peers, func(p health.PeerStatus) string {
 		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s",

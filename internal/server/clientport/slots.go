@@ -21,8 +21,8 @@ const (
 	pieceRate  = 200 // a second
 	pieceBurst = 2000
 
-	downloadRate  = 2 << 20  // bytes a second, to one client
-	downloadBurst = 32 << 20 // more than the largest round
+	downloadRate  = 2 << 20 // bytes a second, to one client
+	downloadBurst = 32 << 20
 
 	defaultFileLimit = 20_000 // is assumed where the system sets no limit on open files
 	reservedFiles    = 5_000  // are enough for peers, readers and the disk

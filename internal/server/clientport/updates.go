@@ -48,22 +48,25 @@ func (u *updateSender) sendNext(ctx context.Context, s *session, f *update.Follo
 		}
 	}
 	old := false
-	m, err := f.Next(func(n uint64) (*update.Source, error) {
+	var source *update.Source
+	m, err := f.Next(func(n uint64) (_ *update.Source, err error) {
 		old = !u.cache.isRecent(n)
 		if old && unknown {
 			return nil, errNotEntitled // or anyone could keep returning clients waiting
 		}
 		if old && !hasSlot {
-			return u.lapsed.get(ctx, &u.cache, s.key, n)
+			source, err = u.lapsed.get(ctx, &u.cache, s.key, n)
+		} else {
+			source, err = u.cache.get(ctx, n)
 		}
-		return u.cache.get(ctx, n)
+		return source, err
 	})
 	if err != nil {
 		return err
 	}
 	size := len(m.Brief) + len(m.Details)
-	if hasSlot {
-		slot.download.ReserveN(time.Now(), size)
+	for left := size; hasSlot && left > 0; left -= downloadBurst { // a limiter ignores more than its burst
+		slot.download.ReserveN(time.Now(), min(left, downloadBurst))
 	}
 	if old {
 		unread, limit := &u.unread, maxUnread
@@ -72,6 +75,11 @@ func (u *updateSender) sendNext(ctx context.Context, s *session, f *update.Follo
 		}
 		release := unread.reserve(size, limit, s.disconnect)
 		defer release()
+	}
+	if herald := source.Herald(m.Detail); herald != nil {
+		if err := s.conn.Send(herald); err != nil {
+			return err
+		}
 	}
 	return s.conn.Send(m)
 }
@@ -101,7 +109,7 @@ func (q *lapsedQueue) get(ctx context.Context, cache *roundCache, key ed25519.Pu
 }
 
 // How many bytes of old rounds may be waiting to be read, by members in good standing and by the others.
-const maxUnread, maxLapsedUnread = 256 << 20, 64 << 20
+const maxUnread, maxLapsedUnread = 256 << 20, 96 << 20 // each more than the largest round
 
 // An unreadBudget counts the old rounds that are being sent. Unlike a recent round, each
 // is a copy for one client, who can keep the copy in memory by not reading.

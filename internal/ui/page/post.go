@@ -191,6 +191,7 @@ var holdTexts = map[view.Hold]string{
 	view.Cancelling:  "cancelling: leave the client running until it says cancelled",
 	view.Erasing:     "it will never be published: leave the client running until it has erased the text",
 	view.Voided:      "not published: its round was voided, and servers may have read it. Sending it again could identify you",
+	view.Unrecovered: "not published: " + client.Unrecovered.Why(),
 	view.Copied:      "not sent: another copy of this folder may have published it already. Sending it again could identify you",
 	view.Missed:      "not sent: " + client.Missed.Why(),
 	view.ChangesLost: "not sent: " + client.ChangesLost.Why(),

@@ -12,7 +12,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A storedRound is a round whose posts stay in the archive. They can take 22 MB, so the site never
+// A storedRound is a round whose posts stay in the archive. They can take 84 MB, so the site never
 // holds them all.
 type storedRound struct {
 	*record.Round       // without its posts
