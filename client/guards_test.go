@@ -18,16 +18,8 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// With the narrowest factored table a round's cut-off comes at this share of its window.
-const cutOff = 0.195
-
-// factoredCutOffs has that share by the table's width. The widest table's lies in the window before.
-var factoredCutOffs = map[int]float64{federation.MinWidth: cutOff, federation.MaxWidth: -0.18}
-
-// setWidth gives every round's table that width.
-func (w *testFederation) setWidth(width int) {
-	w.do(func() { w.edit = func(r *record.Record) { r.Next.Capacity = width } })
-}
+// With factored tables a round's cut-off comes at this share of its window.
+const cutOff = 0.22
 
 // growCrowdAt makes the crowd 99 before that round, and 100 from then on.
 func (w *testFederation) growCrowdAt(round uint64) {
@@ -85,20 +77,17 @@ func TestCancellingAndStoppingLeavesNoText(t *testing.T) {
 func TestTrapCancellingDoesNotShowWhenTheClientSent(t *testing.T) {
 	t.Parallel()
 	for seed := range byte(4) {
-		for width, cutOff := range factoredCutOffs {
-			for share, want := range map[float64][]uint64{cutOff - 0.001: nil, cutOff + 0.001: {3}} {
-				for _, s := range []testConfig{factored, withPage} {
-					s.simulate(t, period, seed, func(w *testFederation) {
-						w.setWidth(width)
-						w.run()
-						w.until(3, cutOff-0.145)
-						id := w.post("perhaps")
-						w.until(3, share)
-						w.client.Cancel(id)
-						w.until(7, 0.05)
-						w.wantPublished("perhaps", want...)
-					})
-				}
+		for share, want := range map[float64][]uint64{cutOff - 0.001: nil, cutOff + 0.001: {3}} {
+			for _, s := range []testConfig{factored, withPage} {
+				s.simulate(t, period, seed, func(w *testFederation) {
+					w.run()
+					w.until(3, cutOff-0.145)
+					id := w.post("perhaps")
+					w.until(3, share)
+					w.client.Cancel(id)
+					w.until(7, 0.05)
+					w.wantPublished("perhaps", want...)
+				})
 			}
 		}
 	}

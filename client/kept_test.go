@@ -27,6 +27,32 @@ func (w *testFederation) sendMissed() {
 	}
 }
 
+// Two liars can read a text from a cell that did not peel. Whether its sender has a receipt is up to its entry.
+func TestAnUnrecoveredPostGoesAgainOnlyOnItsOwnersWord(t *testing.T) {
+	t.Parallel()
+	for _, entries := range []serverBehaviour{{}, {noReceipt: true}} {
+		factored.simulate(t, period, 1, func(w *testFederation) {
+			w.set(entries, everyone...)
+			w.abort(3, record.Published)
+			w.run()
+			w.until(3, 0.05)
+			id := w.post("stuck")
+			w.until(4, 0.5)
+			if last := w.events[len(w.events)-1]; last.Reason != client.Unrecovered || !strings.Contains(last.Why, "servers may have read it") {
+				t.Errorf("its owner is told %+v", last)
+			}
+			w.crash()
+			w.run()
+			w.until(8, 0.95)
+			w.wantPublished("stuck")
+			w.wantKept(client.Unrecovered)
+			must.Get(0, w.client.SendAgain(id))
+			w.until(12, 0.05)
+			w.wantPublished("stuck", 9)
+		})
+	}
+}
+
 func TestAVoidedPostGoesAgainOnlyOnItsOwnersWord(t *testing.T) {
 	t.Parallel()
 	simulateBoth(t, period, 1, func(w *testFederation) {

@@ -22,7 +22,7 @@ import (
 func TestTrapTheLargestRoundIsTooLarge(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	const posts = 4 * federation.MaxWidth // one in every cell: more than the table's limit of 98,304
+	const posts = record.MaxPosts
 	var log *recordtest.Log
 	for _, s := range []testConfig{factored, reading} {
 		s.simulate(t, period, 1, func(w *testFederation) {
@@ -69,4 +69,28 @@ func TestTrapTheLargestRoundIsTooLarge(t *testing.T) {
 			t.Errorf("%s has %d posts", path, len(r.Posts))
 		}
 	}
+}
+
+// Without five signatures on a round's size, a client makes no room for it.
+func TestALargeRoundNeedsAHerald(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	reading.simulate(t, period, 1, func(w *testFederation) {
+		w.set(serverBehaviour{sendsNoHerald: true}, everyone...)
+		w.run()
+		w.until(2, 0.9)
+		w.addOtherPosts(record.MaxUnprovenPosts * 5 / 4)
+		w.until(3, 0.1)
+		w.addOtherPosts(0)
+		w.until(3, 0.5)
+		if s := w.client.Status(); s.Received > 8<<20 {
+			t.Errorf("it took %d MiB", s.Received>>20)
+		}
+		w.set(serverBehaviour{}, everyone...)
+		w.until(6, 0.5)
+		w.stop()
+		if len(w.read) != record.MaxUnprovenPosts*5/4 {
+			t.Errorf("with a herald it read %d posts", len(w.read))
+		}
+	})
 }

@@ -42,6 +42,9 @@ func TestRetries(t *testing.T) {
 	t.Parallel()
 	for outcome, want := range map[record.Outcome]uint64{record.TooFew: 4, record.GaveUp: 4, record.Published: 4, record.Overfull: 4} {
 		simulateBoth(t, period, 1, func(w *testFederation) {
+			if outcome == record.Published && w.fed.Tables == factored.tables {
+				return // see TestAnUnrecoveredPostGoesAgainOnlyOnItsOwnersWord
+			}
 			w.abort(2, outcome)
 			w.run()
 			w.post("again")

@@ -137,20 +137,11 @@ func TestTrapReadingCannotBeTurnedOn(t *testing.T) {
 func TestTrapOneCutOffForAll(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	type table struct {
-		testConfig
-		width int
-	}
-	cutOffs := map[table]float64{{whole, 10}: 0.1}
-	for width, cutOff := range factoredCutOffs {
-		cutOffs[table{factored, width}] = cutOff
-	}
-	for s, cutOff := range cutOffs {
+	for s, cutOff := range map[testConfig]float64{whole: 0.1, factored: cutOff} {
 		for seed := range 2 * seeds() {
 			for _, delay := range []string{"none", "late terms", "restart"} {
 				for written, want := range map[float64]uint64{cutOff - 0.001: 4, cutOff + 0.001: 5} {
 					s.simulate(t, period, seed, func(w *testFederation) {
-						w.setWidth(s.width)
 						w.run()
 						w.until(2, 0.05)
 						if delay == "late terms" {

@@ -19,19 +19,17 @@ func closedLedgerOf(t *testing.T, o federationtest.Options) *testLedger {
 }
 
 func TestTrapAnAuditedRoundIsNeverGivenUp(t *testing.T) {
-	for _, o := range []federationtest.Options{factored, whole} {
-		w := closedLedgerOf(t, o)
-		w.Apply(w.clock, slices.Concat(from(GiveUp{2}, five...), from(audited, five...)))
-		w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot()))
-		w.refuses(errNoEffect, GiveUp{2}, 6)
-		w.submit(Close{3}, five...)
-		if r := w.round(2); !r.Audited() || r.Verdict != nil {
-			t.Fatalf("the round is %+v", r)
-		}
-		w.submit(VerdictVote{2, withPosts}, five...)
-		if r := w.round(2); r.Verdict == nil || r.Aborted() {
-			t.Errorf("the round is %+v", r)
-		}
+	w := closedLedgerOf(t, whole)
+	w.Apply(w.clock, slices.Concat(from(GiveUp{2}, five...), from(audited, five...)))
+	w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot()))
+	w.refuses(errNoEffect, GiveUp{2}, 6)
+	w.submit(Close{3}, five...)
+	if r := w.round(2); !r.Audited() || r.Verdict != nil {
+		t.Fatalf("the round is %+v", r)
+	}
+	w.submit(VerdictVote{2, withPosts}, five...)
+	if r := w.round(2); r.Verdict == nil || r.Aborted() {
+		t.Errorf("the round is %+v", r)
 	}
 }
 
@@ -60,7 +58,7 @@ func TestARoundIsAuditedByFiveEqualHashes(t *testing.T) {
 
 func TestFiveOperatorsCanVoidAnAuditedRound(t *testing.T) {
 	for name, verdict := range map[string][]Signed{"no verdict": nil, "a verdict in the same block": from(VerdictVote{2, withPosts}, five...)} {
-		w := closedLedgerOf(t, factored)
+		w := closedLedgerOf(t, whole)
 		w.submit(audited, five...)
 		w.submit(VoidVote{2}, 1, 2, 3, 4)
 		w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot()))
@@ -72,45 +70,6 @@ func TestFiveOperatorsCanVoidAnAuditedRound(t *testing.T) {
 		w.refuses(errNoEffect, Opened{2, [32]byte{1}}, 1)
 		if r := w.round(2); len(r.VoidVotes) != 5 || r.Record().Outcome != record.Voided {
 			t.Errorf("%s: the round is %+v", name, r)
-		}
-	}
-}
-
-func TestTrapAFactsHashCoversAllOfTheFact(t *testing.T) {
-	hashes := func(first int) (list []Commitment) {
-		for n := range 7 {
-			list = append(list, Commitment{Server: 1 + (first+n)%7})
-		}
-		return list
-	}
-	w := openedLedger(t, factored, 3)
-	w.submit(Holdings{2, members(1, 2, 0)}, five...)
-	for f := range NumFacts {
-		if _, known := w.round(2).HashFact(f); known {
-			t.Errorf("an open round has fact %d", f)
-		}
-	}
-	w.submit(Close{2}, five...)
-	full := w.round(2)
-	full.AuditHash, full.Verdict, full.Tags, full.Texts = audited.Hash, &withPosts, hashes(0), hashes(0)
-	for name, test := range map[string]struct {
-		fork    func(*View)
-		differs []Fact
-	}{
-		"the width":   {func(v *View) { v.Terms.Capacity++ }, []Fact{FactClose}},
-		"the crowd":   {func(v *View) { v.Buckets = append(v.Buckets, members(3, 3, 0)) }, []Fact{FactClose}},
-		"the audit":   {func(v *View) { v.AuditHash[0]++ }, []Fact{FactAudit}},
-		"the verdict": {func(v *View) { v.Verdict = &published }, []Fact{FactVerdict}},
-		"the tags":    {func(v *View) { v.Tags = hashes(1) }, []Fact{FactTags, FactTags + 1, FactTags + 2}},
-		"a late text": {func(v *View) { v.Texts = hashes(0); v.Texts[5].Hash[0]++ }, []Fact{FactTexts + 1, FactTexts + 2}},
-	} {
-		forked := full
-		test.fork(&forked)
-		for f := range NumFacts {
-			a, known := full.HashFact(f)
-			if b, _ := forked.HashFact(f); !known || (a != b) != slices.Contains(test.differs, f) {
-				t.Errorf("with a fork in %s, fact %d is known: %v, and differs: %v", name, f, known, a != b)
-			}
 		}
 	}
 }

@@ -32,7 +32,7 @@ func (w *testLedger) clockVote(clock time.Time) ClockVote {
 func TestFiveServersSetTheTimeBack(t *testing.T) {
 	w, now := ledgerAhead(t)
 	w.submit(Close{3}, 1, 2, 3, 4) // by wrong clocks
-	announced := w.round(2).Record().Next.Deadline
+	announced := w.round(2).Next.Deadline
 	honest := w.clockVote(now)
 	w.submit(w.clockVote(now.Add(-10*year)), 1, 2)
 	w.submit(honest, 3, 4, 4)
@@ -50,7 +50,7 @@ func TestFiveServersSetTheTimeBack(t *testing.T) {
 			t.Errorf("round %d has the verdict %v", n, v)
 		}
 	}
-	if !w.round(2).Record().Next.Deadline.Equal(announced) {
+	if !w.round(2).Next.Deadline.Equal(announced) {
 		t.Error("a record has changed")
 	}
 	period, first := w.fed.Period, w.round(5).Terms.Deadline

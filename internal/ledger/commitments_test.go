@@ -19,10 +19,6 @@ func closedLedger(t *testing.T) *testLedger {
 	return w
 }
 
-func (w *testLedger) texts(v record.Verdict, hash byte) CommitTexts {
-	return CommitTexts{2, VerdictVote{2, v}.Ballot(w.fed.Federation), [32]byte{hash}}
-}
-
 func commitmentsOf(hash byte, servers ...int) (list []Commitment) {
 	for _, n := range servers {
 		list = append(list, Commitment{n, [32]byte{hash}})
@@ -34,19 +30,22 @@ func commitmentsOf(hash byte, servers ...int) (list []Commitment) {
 // change its hash, or get in among the five, would add an error that the check misses.
 func TestTrapFirstHashesStayInLogOrder(t *testing.T) {
 	w := closedLedger(t)
-	w.submit(CommitTags{2, [32]byte{1}}, 7, 3, 5, 2, 6)
+	w.submit(Commit{2, 1, [32]byte{3}}, 6, 2)
+	w.submit(Commit{2, 0, [32]byte{1}}, 7, 3, 5, 2, 6)
+	early := w.round(2)
+	w.submit(Commit{2, 0, [32]byte{1}}, 1)
 	w.restore()
-	w.refuses(errNoEffect, CommitTags{2, [32]byte{2}}, 7)
-	w.submit(CommitTags{2, [32]byte{1}}, 1)
-	w.submit(w.texts(published, 1), 6, 2)
-	w.refuses(errNoEffect, w.texts(published, 2), 6)
-	w.restore()
+	w.refuses(errNoEffect, Commit{2, 0, [32]byte{2}}, 7)
 	w.submit(VerdictVote{2, published}, five...)
-	w.submit(w.texts(published, 1), 1)
+	w.submit(Commit{2, 1, [32]byte{3}}, 1)
 	w.restore()
-	w.refuses(errNoEffect, w.texts(published, 2), 6)
-	if r := w.round(2); !slices.Equal(r.Tags, commitmentsOf(1, 7, 3, 5, 2, 6, 1)) || !slices.Equal(r.Texts, commitmentsOf(1, 6, 2, 1)) {
-		t.Errorf("tags %v, texts %v", r.Tags, r.Texts)
+	w.refuses(errNoEffect, Commit{2, 1, [32]byte{2}}, 6)
+	if r := w.round(2); !slices.Equal(r.Commitments(0), commitmentsOf(1, 7, 3, 5, 2, 6, 1)) ||
+		!slices.Equal(r.Commitments(1), commitmentsOf(3, 6, 2, 1)) || r.Commitments(2) != nil {
+		t.Errorf("the hashes are %v", r.Commits)
+	}
+	if len(early.Commitments(0)) != 5 {
+		t.Error("a view has changed")
 	}
 }
 
@@ -54,82 +53,71 @@ func TestTrapFirstHashesStayInLogOrder(t *testing.T) {
 // whose votes came too late are then needed for five true points.
 func TestTrapSixthAndSeventhHashesCount(t *testing.T) {
 	w := closedLedger(t)
-	w.Apply(w.clock, slices.Concat(from(VerdictVote{2, published}, seven...), from(w.texts(published, 1), 1, 2, 3, 4, 5, 6)))
+	w.Apply(w.clock, slices.Concat(from(VerdictVote{2, published}, seven...), from(Commit{2, 0, [32]byte{1}}, 1, 2, 3, 4, 5, 6)))
 	w.refuses(errNoEffect, VerdictVote{2, published}, 7)
-	w.submit(Published{2}, 1, 2, 3, 4)
-	w.submit(w.texts(published, 1), 7)
-	if !slices.Equal(w.round(2).Texts, commitmentsOf(1, seven...)) {
-		t.Errorf("texts %v", w.round(2).Texts)
+	w.submit(Opened{2, [32]byte{1}}, 1, 2, 3, 4)
+	w.submit(Commit{2, 0, [32]byte{1}}, 7)
+	if got := w.round(2).Commitments(0); !slices.Equal(got, commitmentsOf(1, seven...)) {
+		t.Errorf("the hashes are %v", got)
 	}
 }
 
-func TestTrapHashUnderALosingBallotHoldsNoPlace(t *testing.T) {
-	w := closedLedger(t)
-	other := published
-	other.Count++
-	w.submit(w.texts(other, 2), 7)
-	w.refuses(errNoEffect, w.texts(published, 1), 7) // one early hash each
-	w.submit(w.texts(published, 1), five...)
-	if len(w.round(2).Texts) > 0 {
-		t.Error("hashes are shown before any ballot has won")
-	}
-	w.submit(VerdictVote{2, published}, five...)
-	w.refuses(errNoEffect, w.texts(other, 2), 7) // a replay must not use up its one hash
-	w.submit(w.texts(published, 1), 7)
-	if !slices.Equal(w.round(2).Texts, commitmentsOf(1, 1, 2, 3, 4, 5, 7)) {
-		t.Errorf("texts %v", w.round(2).Texts)
-	}
-}
-
-// Five votes alike are not yet a verdict while an earlier round has none.
-func TestHashesOfTextsWaitForTheRoundBefore(t *testing.T) {
-	w := closedLedger(t)
-	w.submit(Close{3}, five...)
-	w.submit(VerdictVote{3, published}, five...)
-	w.submit(CommitTexts{3, VerdictVote{3, published}.Ballot(w.fed.Federation), [32]byte{1}}, five...)
-	w.submit(w.texts(published, 2), 6)
-	if len(w.round(3).Texts) > 0 {
-		t.Error("hashes are shown before the verdict")
-	}
-	w.submit(VerdictVote{2, published}, five...)
-	if a, b := w.round(2).Texts, w.round(3).Texts; !slices.Equal(a, commitmentsOf(2, 6)) || !slices.Equal(b, commitmentsOf(1, five...)) {
-		t.Errorf("texts %v, then %v", a, b)
-	}
-}
-
-func TestAbortedRoundHasNoHashesOfTexts(t *testing.T) {
-	overfull := record.Verdict{Outcome: record.Overfull}
-	for _, end := range []Statement{VerdictVote{2, overfull}, GiveUp{2}} {
+// Round 2 waits, so round 3 ends without being final.
+func TestHashesLastFromTheCloseToTheEnd(t *testing.T) {
+	for name, end := range map[string][]Statement{
+		"too few":   {VerdictVote{3, record.Verdict{Outcome: record.TooFew}}},
+		"given up":  {GiveUp{3}},
+		"confirmed": {VerdictVote{3, published}, Opened{3, [32]byte{1}}},
+		"voided":    {VerdictVote{3, published}, VoidVote{3}},
+	} {
 		w := closedLedger(t)
-		w.submit(w.texts(overfull, 1), 1)
-		w.submit(w.texts(published, 1), 2)
-		w.submit(end, five...)
-		w.refuses(errNoEffect, w.texts(*w.round(2).Verdict, 1), 3)
-		if texts := w.round(2).Texts; len(texts) > 0 {
-			t.Errorf("after %T: texts %v", end, texts)
+		w.submit(VerdictVote{2, published}, five...)
+		w.refuses(errNoEffect, Commit{Round: 3}, 1)
+		w.submit(Close{3}, five...)
+		for i, e := range end {
+			w.submit(Commit{Round: 3}, i+1)
+			if len(w.round(3).Commitments(0)) != i+1 {
+				t.Errorf("%s: a hash was not taken before %T", name, e)
+			}
+			w.submit(e, five...)
+		}
+		w.refuses(errNoEffect, Commit{Round: 3}, 7)
+		if r := w.round(3); len(r.Commits) > 0 || !r.Ended() {
+			t.Errorf("%s: the round is %+v", name, r)
+		}
+	}
+	closedLedgerOf(t, whole).refuses(errNoEffect, Commit{Round: 2}, 1)
+}
+
+// Commits are urgent, and every snapshot has them.
+func TestALiarCannotCommitToMoreRevealsThanARoundCanHave(t *testing.T) {
+	for _, c := range []struct{ admitted, slice, reveals int }{
+		{0, SliceSize, 2}, {1, SliceSize, 3}, {SliceSize, SliceSize, 3}, {SliceSize + 1, SliceSize, 4}, {9, 4, 5},
+	} {
+		w := openedLedger(t, factored, c.admitted)
+		for part := range slices.Chunk(members(1, uint32(c.admitted), 0), MaxHoldings) {
+			w.submit(Holdings{2, part}, five...)
+		}
+		w.submit(Close{2}, five...)
+		if w.restore(); c.slice != SliceSize {
+			w.SetSliceSize(c.slice)
+		}
+		w.submit(Commit{Round: 2, Reveal: c.reveals - 1}, 7)
+		w.refuses(errNoEffect, Commit{Round: 2, Reveal: c.reveals}, 7)
+		if r := w.round(2); len(r.Commitments(c.reveals-1)) != 1 || r.MaxReveals != c.reveals || r.NumFacts() != CheckFact(c.reveals-1, 7)+1 {
+			t.Errorf("%+v: %d reveals and %d facts", c, r.MaxReveals, r.NumFacts())
 		}
 	}
 }
 
-func TestHashesAreTakenOnlyInTheirTime(t *testing.T) {
-	w := openedLedger(t, factored, 0)
-	both := []Statement{CommitTags{Round: 2}, w.texts(published, 1)}
-	refuseBoth := func(w *testLedger) {
-		t.Helper()
-		for _, e := range both {
-			w.refuses(errNoEffect, e, 1)
-		}
+func TestAFactoredRoundHasNoAuditedAndNoCount(t *testing.T) {
+	w := closedLedger(t)
+	w.refuses(errNoEffect, audited, 1)
+	for _, v := range []record.Verdict{
+		{Outcome: record.Overfull}, {Outcome: record.Published, Count: 1}, {Outcome: record.Published, Unrecovered: 1},
+	} {
+		w.refuses(errNoEffect, VerdictVote{2, v}, 1)
 	}
-	refuseBoth(w)
-	w.submit(Close{2}, five...)
-	w.submit(VerdictVote{2, published}, five...)
-	w.refuses(errNoEffect, CommitTags{Round: 2}, 1)
-	w.submit(Published{2}, five...)
-	refuseBoth(w)
-
-	w = openedLedger(t, whole, 0)
-	w.submit(Close{2}, five...)
-	refuseBoth(w)
 }
 
 // Servers index arrays by what the lists say.
@@ -137,8 +125,8 @@ func TestSnapshotListsEachServerOnce(t *testing.T) {
 	for _, server := range []byte{0, 3, 8} {
 		w := closedLedger(t)
 		mark := [32]byte([]byte("the hash that follows the server"))
-		w.submit(CommitTags{Round: 2}, 3)
-		w.submit(CommitTags{2, mark}, 4)
+		w.submit(Commit{Round: 2}, 3)
+		w.submit(Commit{2, 0, mark}, 4)
 		snapshot := w.Snapshot()
 		snapshot[bytes.Index(snapshot, mark[:])-1] = server
 		if _, err := Restore(w.fed.Federation, snapshot); err == nil {

@@ -18,9 +18,10 @@ import (
 )
 
 var (
-	five  = []int{1, 2, 3, 4, 5}
-	seven = []int{1, 2, 3, 4, 5, 6, 7}
-	epoch = time.Date(2027, 1, 1, 0, 0, 7, 0, time.UTC)
+	five     = []int{1, 2, 3, 4, 5}
+	seven    = []int{1, 2, 3, 4, 5, 6, 7}
+	factored = federationtest.Options{Tables: federation.Factored}
+	epoch    = time.Date(2027, 1, 1, 0, 0, 7, 0, time.UTC)
 )
 
 // A testLedger is a ledger and the time of its next block.
@@ -96,16 +97,20 @@ func (w *testLedger) admitted(n uint64) []receipt.SubmissionID {
 	return slices.Concat(w.round(n).Buckets...)
 }
 
-// finish closes round n on time, and decides it a second later.
+// finish closes round n on time, and ends it a second later.
 func (w *testLedger) finish(n uint64, v record.Verdict) View {
 	w.clock = w.round(n).Terms.Deadline
 	w.submit(Close{n}, five...)
 	w.clock = w.clock.Add(time.Second)
 	w.submit(VerdictVote{n, v}, five...)
+	w.confirm(n)
 	r := w.round(n)
 	w.submit(Published{n}, five...)
 	return r
 }
+
+// confirm has five servers open a round, which has no effect unless its verdict is to publish.
+func (w *testLedger) confirm(n uint64) { w.submit(Opened{n, [32]byte{1}}, five...) }
 
 // refuses checks that Check gives that error, and that a proposer who includes
 // the statement all the same changes nothing.
@@ -349,7 +354,7 @@ func TestTrapPaddedHoldingsRunOut(t *testing.T) {
 
 func TestUrgency(t *testing.T) {
 	w := openedLedger(t, federationtest.Options{}, 0)
-	for kind, want := range []bool{false, true, true, true, true, true, false, false, true, true} {
+	for kind, want := range []bool{false, true, true, true, true, true, false, false, true} {
 		if urgent, _ := w.Check(Signed{1, statementKinds[kind+1]}); urgent != want {
 			t.Errorf("%T: urgent is %v", statementKinds[kind+1], urgent)
 		}

@@ -98,15 +98,14 @@ func TestImpossibleSnapshots(t *testing.T) {
 		"a lease that ended twice":  {whole, func(l *Ledger) { l.leases[0].idleSweeps = sweepsPerAbsence + 2 }},
 		"a removal of no member":    {whole, func(l *Ledger) { l.removals = []carriedRemoval{{member: 2}} }},
 		"a round number too high":   {whole, func(l *Ledger) { l.firstRound = 1 << 63 }},
-		"a single round":            {whole, func(l *Ledger) { l.rounds, l.numClosed = l.rounds[3:], 0 }},
+		"a single round":            {whole, func(l *Ledger) { l.rounds, l.numDecided, l.numClosed = l.rounds[3:], 0, 0 }},
 		"decided, yet not closed":   {whole, func(l *Ledger) { l.numClosed = 1 }},
 		"more closed than are":      {whole, func(l *Ledger) { l.numClosed = 5 }},
 		"decided with no verdict":   {whole, func(l *Ledger) { l.rounds[0].verdict = nil }},
 		"an empty bucket":           {whole, func(l *Ledger) { l.rounds[2].buckets = [][]receipt.SubmissionID{nil} }},
-		"too much demand":           {whole, func(l *Ledger) { l.sizer.(*wholeSizer).demand = MaxClients + 1 }},
-		"too long a stay":           {factored, func(l *Ledger) { l.sizer.(*factoredSizer).wideRoundsLeft = minWideRounds + 1 }},
-		"too long a quiet":          {factored, func(l *Ledger) { l.sizer.(*factoredSizer).quietStreak = quietRounds + 1 }},
-		"a hash of server 8":        {factored, func(l *Ledger) { l.rounds[0].tags = []Commitment{{Server: 8}} }},
+		"too much demand":           {whole, func(l *Ledger) { l.sizer.demand = MaxClients + 1 }},
+		"final, yet not decided":    {whole, func(l *Ledger) { l.numDecided = 1 }},
+		"a hash of server 8":        {factored, func(l *Ledger) { l.rounds[0].commitments = commitments{{{Server: 8}}} }},
 		"another federation's log":  {whole, func(l *Ledger) { other := *l.fed; other.MinCrowd++; l.fed = &other }},
 	} {
 		w := openedLedger(t, test.options, 2)
@@ -118,8 +117,9 @@ func TestImpossibleSnapshots(t *testing.T) {
 	}
 
 	w := openedLedger(t, factored, 2)
-	w.rounds[0].tags = []Commitment{{1, [32]byte{'t', 'a', 'g'}}}
-	w.submit(Holdings{2, members(1, 2, 'a')}, 1)
+	w.rounds[2].closedAt, w.numClosed = epoch, 3
+	w.rounds[2].commitments = commitments{{{1, [32]byte{'t', 'a', 'g'}}}}
+	w.submit(Holdings{3, members(1, 2, 'a')}, 1)
 	good := w.Snapshot()
 	must.Get(Restore(w.fed.Federation, good))
 	first, second := []byte{0, 0, 0, 1, 'a', 1}, []byte{0, 0, 0, 2, 'a', 2}

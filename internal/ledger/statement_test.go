@@ -24,20 +24,24 @@ import (
 var update = flag.Bool("update", false, "rewrite the test vectors")
 
 // vectorBlocks is a list of blocks that uses most kinds of statement, and leaves a round
-// at every stage. With whole tables, the contributions and hashes have no effect.
+// at every stage. With whole tables, the contributions and Commits have no effect. With factored tables, Audited has none.
 func vectorBlocks(fed *federationtest.Federation) [][]Signed {
 	n := fed.Newsrooms[0]
 	verdict := record.Verdict{Outcome: record.Overfull, Participants: 5000, Count: 3000, Unrecovered: 2990, Convicted: []uint32{2}, Sum: [32]byte{9}}
-	ballot := VerdictVote{3, published}.Ballot(fed.Federation)
+	if fed.Tables == federation.Factored {
+		verdict.Outcome, verdict.Count, verdict.Unrecovered = record.TooFew, 0, 0
+	}
 	return [][]Signed{
 		from(SealingKey{1, []byte("sealing key")}, seven...),
 		from(enrol(fed.Invite(1).Enrol(secretKey(1)), fed.Invite(2).Enrol(secretKey(2))), 6),
 		slices.Concat(from(Holdings{2, append(members(1, 2, 0), contributions(1, 3, 0)...)}, five...), from(Published{0}, five...)),
 		slices.Concat(from(Close{2}, five...), from(Close{3}, five...)),
 		slices.Concat(from(VerdictVote{2, verdict}, five...), from(VerdictVote{3, published}, 1), from(GiveUp{3}, 7)),
-		slices.Concat(from(CommitTags{3, [32]byte{1}}, 4, 2), from(CommitTexts{3, ballot, [32]byte{2}}, 3), from(CommitTexts{Round: 3}, 7)),
+		slices.Concat(from(Commit{3, 0, [32]byte{1}}, 4, 2), from(Commit{3, 1, [32]byte{2}}, 3), from(Commit{Round: 3, Reveal: 2}, 7)),
 		slices.Concat(from(VerdictVote{3, published}, 2, 3, 4, 5), from(Close{4}, five...)),
-		slices.Concat(from(CommitTexts{3, ballot, [32]byte{3}}, 7), from(CommitTags{Round: 4}, 1), from(CommitTexts{Round: 4}, 1), from(VerdictVote{4, published}, 1), from(GiveUp{4}, 7)),
+		slices.Concat(from(Commit{3, 1, [32]byte{3}}, 7), from(Commit{Round: 4}, 1), from(VerdictVote{4, published}, 1), from(GiveUp{4}, 7)),
+		slices.Concat(from(Opened{3, [32]byte{4}}, 1, 2), from(VoidVote{3}, 2, 6)),
+		from(Opened{3, [32]byte{4}}, 3, 4, 5),
 		{{1, Holdings{5, members(1, 2, 1)}}, {7, Holdings{5, append(members(1, 1, 2), contributions(7, 7, 0)...)}}, {7, Close{5}},
 			{2, NewsroomVote{n.Key, "Renamed", 9, true, 1, epoch.Add(time.Hour)}}},
 		append(from(NewsroomVote{n.Key, n.Name, 40, false, 1, epoch.Add(time.Hour)}, five...), Signed{6, move(fed, 6, 20270105143000)}),
@@ -45,8 +49,7 @@ func vectorBlocks(fed *federationtest.Federation) [][]Signed {
 			from(RemovalVote{[32]byte(n.Key), 1, epoch.Add(time.Hour)}, 4), from(enrol(fed.Invite(8).Enrol(secretKey(8))), 6),
 			from(RemovalVote{[32]byte(n.Key), 8, epoch.Add(time.Hour)}, five...),
 			from(Rejoin{[]federation.RejoinRequest{federation.NewRejoinRequest(fed.Federation, secretKey(1), federation.Ticket{})}}, 2)),
-		slices.Concat(from(Opened{3, [32]byte{4}}, 1, 2), from(VoidVote{3}, 2, 6)),
-		slices.Concat(from(Audited{4, [32]byte{5}}, five...), from(GiveUp{4}, five...), from(VoidVote{4}, 3)),
+		slices.Concat(from(Audited{4, [32]byte{5}}, five...), from(GiveUp{4}, 1, 2, 3), from(VoidVote{4}, 3)),
 		from(Absent{5, 0b1000000}, 1, 2, 3),
 	}
 }
@@ -167,6 +170,9 @@ func randomStatement(w *testLedger, r *rand.Rand) Statement {
 	round := w.firstRound + r.Uint64N(uint64(len(w.rounds))+1)
 	id := r.Uint32N(uint32(len(w.leases)) + 2)
 	verdict := record.Verdict{Outcome: record.Published, Participants: 9000, Count: r.IntN(2) * 4000, Convicted: []uint32{uint32(round)}}
+	if w.factored() {
+		verdict.Count = 0
+	}
 	switch r.IntN(16) {
 	case 0:
 		return []Statement{Close{round}, Close{round}, Stall{round}}[r.IntN(3)]
@@ -182,9 +188,9 @@ func randomStatement(w *testLedger, r *rand.Rand) Statement {
 	case 5, 6:
 		return VerdictVote{round, verdict}
 	case 7:
-		return CommitTags{round, [32]byte{byte(id)}}
+		return Commit{round, r.IntN(4), [32]byte{byte(id)}}
 	case 8, 9:
-		return CommitTexts{round, VerdictVote{round, verdict}.Ballot(w.fed.Federation), [32]byte{byte(id)}}
+		return []Statement{Opened{round, [32]byte{1}}, Opened{round, [32]byte{1}}, VoidVote{round}}[r.IntN(3)]
 	case 12:
 		return []Statement{Absent{round, 1 << r.IntN(7)}, Absent{round, uint8(r.IntN(128))}}[r.IntN(2)]
 	case 11:
@@ -236,7 +242,7 @@ func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
 }
 
 func extends(now, old View) bool {
-	clients := map[uint32]bool{}
+	clients, ended := map[uint32]bool{}, now.Ended()
 	for _, m := range slices.Concat(now.Buckets...) {
 		if clients[m.Client] {
 			return false
@@ -245,18 +251,26 @@ func extends(now, old View) bool {
 	}
 	if old.Closed.IsZero() {
 		now.Buckets, now.Closed = now.Buckets[:len(old.Buckets)], old.Closed
+		now.MaxReveals = 0
 	}
 	if old.Verdict == nil {
-		now.Verdict, now.Decided, now.Next = nil, old.Decided, old.Next
+		now.Verdict, now.Decided = nil, old.Decided
 		now.Agreed = now.Agreed && old.Agreed
 	}
 	begins := func(list, with []Commitment) bool {
 		return len(list) >= len(with) && slices.Equal(list[:len(with)], with)
 	}
-	if !begins(now.Tags, old.Tags) || !begins(now.Texts, old.Texts) {
-		return false
+	for reveal, list := range old.Commits {
+		if !ended && !begins(now.Commitments(reveal), list) {
+			return false
+		}
 	}
-	now.Tags, now.Texts = old.Tags, old.Texts
+	if now.Commits = old.Commits; !old.Ended() {
+		now.RecordHash, now.VoidVotes = old.RecordHash, old.VoidVotes
+	}
+	if now.PreviousFinal = now.PreviousFinal && old.PreviousFinal; !old.Final {
+		now.Final, now.Next = false, old.Next
+	}
 	if len(now.Buckets) == 0 {
 		now.Buckets = nil
 	}

@@ -108,16 +108,13 @@ func TestAnEraEndsAndTheNextStartsFromItsSnapshot(t *testing.T) {
 		verdict := record.Verdict{Outcome: record.Published, Participants: 2, Convicted: []uint32{3}}
 		w.submit(Close{3}, five...)
 		w.submit(VerdictVote{3, verdict}, five...)
+		w.confirm(3)
 		w.reload()
 
 		// Nothing that would be lost is taken now, but the last round can still be published.
 		w.clock = w.clock.Add(time.Hour)
 		w.refuses(nil, Enrol{[]federation.Enrolment{w.fed.Invite(9).Enrol(secretKey(9))}}, 1)
 		w.refuses(nil, SealingKey{2, []byte("key")}, 1)
-		w.submit(CommitTexts{Round: 3, Ballot: VerdictVote{3, verdict}.Ballot(w.fed.Federation)}, 6)
-		if w.factored() && len(w.round(3).Texts) != 1 {
-			t.Error("the last round's texts cannot be checked")
-		}
 		w.submit(Published{3}, five...)
 		w.refuses(errNoEffect, w.successionSignature(2), 1)
 		for _, n := range five {

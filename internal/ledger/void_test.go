@@ -1,13 +1,11 @@
 package ledger
 
 import (
-	"bytes"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -16,7 +14,7 @@ var withPosts = record.Verdict{Outcome: record.Published, Participants: 2, Count
 
 // decidedLedger returns a ledger in which round 2 has a verdict to publish.
 func decidedLedger(t *testing.T) *testLedger {
-	w := openedLedger(t, factored, 3)
+	w := openedLedger(t, whole, 3)
 	w.submit(Close{2}, five...)
 	w.submit(VerdictVote{2, withPosts}, five...)
 	return w
@@ -89,20 +87,5 @@ func TestOnlyARoundWithAVerdictToPublishCanBeConfirmedOrVoided(t *testing.T) {
 	vote := VerdictVote{3, record.Verdict{Outcome: record.Voided}}
 	if _, err := Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), vote)); err == nil {
 		t.Error("an audit's vote for a void round was parsed")
-	}
-}
-
-func TestTheLastRoundsOfAnEraCanBeConfirmedOrVoided(t *testing.T) {
-	w := decidedLedger(t)
-	w.submit(ChangeVote{federation.Change{Period: time.Minute, MinCrowd: 1}, epoch.Add(time.Hour)}, five...)
-	for _, round := range []uint64{3, 4} {
-		w.submit(Close{round}, five...)
-		w.submit(VerdictVote{round, withPosts}, five...)
-	}
-	snapshot := w.NextEraSnapshot()
-	w.submit(Opened{3, [32]byte{1}}, five...)
-	w.submit(VoidVote{4}, five...)
-	if !w.Frozen() || !w.round(3).Confirmed() || !w.round(4).Voided() || !bytes.Equal(snapshot, w.NextEraSnapshot()) {
-		t.Errorf("frozen is %v, with the rounds %+v", w.Frozen(), w.Rounds())
 	}
 }

@@ -11,22 +11,22 @@ import (
 
 // Herald returns what must be sent before an update with that detail, or nil.
 func (s *Source) Herald(detail wire.Detail) *wire.Update {
-	if detail != wire.Posts || s.Brief.Listed <= record.MaxUnprovenPosts {
+	if detail == wire.NoDetail || s.Brief.Listed <= record.MaxUnprovenPosts {
 		return nil
 	}
 	return s.Message(nil, wire.NoDetail)
 }
 
-// Heralded returns the length of the longest update that a message proves possible. It is zero unless
-// the message is a herald, and the client reads.
+// Heralded returns the length of the longest update that a message proves possible, for a client that
+// reads or not. It is zero unless the message is a herald.
 func Heralded(fed *federation.Federation, reads bool, m wire.Message) int {
 	u, isUpdate := m.(*wire.Update)
-	if !reads || !isUpdate || u.Detail != wire.NoDetail {
+	if !isUpdate || u.Detail != wire.NoDetail {
 		return 0
 	}
-	v, err := Verify(fed, u, nil)
-	if err != nil || v.Brief.Listed <= record.MaxUnprovenPosts {
+	brief, err := record.ParseBrief(fed, u.Brief, nil)
+	if err != nil || brief.Listed <= record.MaxUnprovenPosts || brief.Verify(fed) != nil {
 		return 0
 	}
-	return record.MaxSize(v.Brief.Listed) + wire.MaxControlMessage
+	return limit(reads, brief.Listed)
 }

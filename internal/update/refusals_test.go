@@ -37,7 +37,7 @@ func TestHostileInputCostsNoMoreThanItsBudget(t *testing.T) {
 	for client := range uint32(record.MaxConvicted) {
 		wide.Convicted = append(wide.Convicted, client)
 	}
-	wide.Posts = slices.Repeat([]record.Post{{Text: strings.Repeat("a", record.MaxText)}}, record.MaxPosts)
+	wide.Posts = slices.Repeat([]record.Post{{Text: strings.Repeat("a", record.MaxText)}}, record.MaxUnprovenPosts)
 	withDetails := func(detail wire.Detail, details []byte) *wire.Update {
 		return &wire.Update{Brief: small.Brief(fed).Bytes(nil), Detail: detail, Details: details}
 	}
@@ -48,7 +48,7 @@ func TestHostileInputCostsNoMoreThanItsBudget(t *testing.T) {
 		most   uint64 // MB
 	}{
 		"convictions": {&wire.Update{Brief: brief.Bytes(nil)}, 40},
-		"digests":     {withDetails(wire.Digests, make([]byte, record.MaxPosts*record.DigestSize)), 1},
+		"digests":     {withDetails(wire.Digests, make([]byte, record.MaxUnprovenPosts*record.DigestSize)), 1},
 		"posts":       {withDetails(wire.Posts, wide.PostBytes()), 30},
 		"padding":     {withDetails(wire.DeflatedPosts, bytes.Repeat([]byte{0, 0, 0, 0xff, 0xff}, maxDeflated/5)), 1},
 	} {

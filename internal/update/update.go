@@ -15,11 +15,13 @@ import (
 )
 
 // Limit returns the length of the longest update that needs no herald, for a client that reads or not.
-func Limit(reads bool) int {
+func Limit(reads bool) int { return limit(reads, record.MaxUnprovenPosts) }
+
+func limit(reads bool, posts int) int {
 	if reads {
-		return record.MaxSize(record.MaxUnprovenPosts) + wire.MaxControlMessage
+		return record.MaxSize(posts) + wire.MaxControlMessage
 	}
-	return record.MaxBrief + record.MaxPosts*record.DigestSize + wire.MaxControlMessage
+	return record.MaxBrief + posts*record.DigestSize + wire.MaxControlMessage
 }
 
 // A Source is a published round, made ready to send. It is safe for concurrent use.

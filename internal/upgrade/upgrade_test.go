@@ -89,6 +89,9 @@ func TestAnOldEraSnapshotKeepsAllThatItHad(t *testing.T) {
 				keys = append(keys, ledger.Signed{From: n, Statement: ledger.SealingKey{Serial: 1, Key: []byte("key")}})
 			}
 			l.Apply(l.Now(), keys)
+			if era.Tables == federation.Factored {
+				era.Capacity = 0 // it was a width
+			}
 			if first := l.Rounds()[0]; first.Number != 12 || first.Next.Capacity != era.Capacity {
 				t.Errorf("the era opens with round %d, and a capacity of %d", first.Number, first.Next.Capacity)
 			}

@@ -42,3 +42,38 @@ func TestARecalledPostSkipsARoundAndStaysKept(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPostThatAFactoredRoundMayHaveLeakedIsKept(t *testing.T) {
+	for name, c := range map[string]struct {
+		outcome       record.Outcome
+		unrecovered   int
+		listed, whole bool
+		earlier, want Reason
+	}{
+		"unrecovered":          {record.Published, 1, false, false, 0, Unrecovered},
+		"and long overdue":     {record.Published, 1, false, false, Missed, Unrecovered},
+		"and from a copy":      {record.Published, 1, false, false, Copied, Copied},
+		"published":            {record.Published, 1, true, false, 0, 0},
+		"not admitted":         {record.Published, 0, false, false, 0, 0},
+		"a jammed table":       {record.Published, 1, false, true, 0, 0},
+		"an overfull table":    {record.Overfull, 1, false, false, 0, 0},
+		"voided, and no count": {record.Voided, 0, false, false, 0, Voided},
+	} {
+		var box Outbox
+		box.Add(1, "x", unguarded, written)
+		p := box.Take(anyRound(5, 0))
+		box.KeepAll(c.earlier)
+		r := &record.Record{Number: 5, Verdict: record.Verdict{Outcome: c.outcome, Unrecovered: c.unrecovered}}
+		if c.listed {
+			r.Posts = []record.Post{p.Post()}
+		}
+		evidence := byDigests(r)
+		evidence.WholeTables = c.whole
+		if _, out, kept := box.Settle(r, evidence); out != c.listed || kept != c.want {
+			t.Errorf("%s: published is %v, and it is kept for %d", name, out, kept)
+		}
+		if again := box.Take(anyRound(7, 0)).ID != 0; again != (!c.listed && c.want == 0) {
+			t.Errorf("%s: sent again is %v", name, again)
+		}
+	}
+}

@@ -237,6 +237,15 @@ func TestEveryClientTellsOfAVoidedRound(t *testing.T) {
 	}
 }
 
+func TestEveryClientTellsOfARoundThatWasNotReadInFull(t *testing.T) {
+	v, said := idle(false), make(chan string, 1)
+	v.options.News = func(s string) { said <- s }
+	v.Apply(client.Event{Kind: client.Verified, Record: &record.Record{Verdict: record.Verdict{Outcome: record.Published, Unrecovered: 1}}})
+	if s := <-said; !strings.Contains(s, "could not be read in full") {
+		t.Errorf("it says %q", s)
+	}
+}
+
 func TestEveryReasonToKeepAPostAsksItsOwner(t *testing.T) {
 	for n := range 256 {
 		why := client.Reason(n)
