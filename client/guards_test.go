@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/client"
-	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/client/recent"

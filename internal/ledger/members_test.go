@@ -141,6 +141,8 @@ func TestTrapANumberOutlivesEveryKeyThatKnewItsMember(t *testing.T) {
 	w.submit(SealingKey{2, []byte("never replaced")}, 1) // as late as can be, for a server that is behind to use it
 	w.submit(VerdictVote{last, published}, five...)
 	w.submit(VerdictVote{last + 1, published}, five...)
+	w.confirm(last)
+	w.confirm(last + 1)
 	w.wantStanding(2, federation.Expired)
 	for serial := uint32(3); ; serial++ {
 		w.submit(enrol(w.fed.Invite(serial).Enrol(secretKey(serial))), 1)
@@ -162,7 +164,7 @@ func TestTrapANumberOutlivesEveryKeyThatKnewItsMember(t *testing.T) {
 }
 
 func TestAFullFederationGetsItsNumbersBack(t *testing.T) {
-	w := withShortAbsenceOf(t, federation.Whole, 2) // factored tables have room for fewer
+	w := withShortAbsence(t, 2)
 	w.publishRounds(sweepsPerAbsence+1, 1)
 	full := append(slices.Clone(w.leases), make([]lease, MaxClients-2)...)
 	few := w.leases
