@@ -1,49 +1,42 @@
 package reveal
 
 import (
+	"slices"
+
 	"github.com/lanternwall/lanternwall/internal/factored/bulk"
 	"github.com/lanternwall/lanternwall/internal/factored/gf"
 	"github.com/lanternwall/lanternwall/internal/factored/share"
 )
 
-// FactorsSize is the length of what a check opens for each client.
+// FactorsSize is the length of what a check opens of one product: its two factors, blinded.
 const FactorsSize = 2 * gf.ElementSize
 
 // A Check is a random linear map from a table to one element, the table's sketch. A check can
 // verify only product shares that were fixed before its coin was opened: whoever knows the map can
 // make an error that the map does not show.
+//
+// The table is one or more blocks, each with a row for each element of Gamma.
 type Check struct {
-	R     []gf.Element // an element for each cell
+	R     []gf.Element // an element for each cell of each block
 	Gamma []gf.Element // an element for each byte of a cell
+	Cells int          // in a block
 }
 
-// NewCheck returns the check that a key gives, for a table of that many cells and rows.
-func NewCheck(key [32]byte, cells, rows int) *Check {
-	elements := gf.Uniform(key, cells+rows)
-	return &Check{elements[:cells], elements[cells:]}
-}
-
-// A Triple is a server's share of a client's a, b and a·b. It is a Beaver triple, and may serve one
-// check only. Used in two, it would show exactly who had no post.
-type Triple struct{ A, B, C gf.Element }
-
-// Factors appends to b the share of a client's ⟨r, selectors⟩ + a and ⟨γ, payload⟩ + b.
-func (c *Check) Factors(b, selectors, payload []byte, t Triple) []byte {
-	return gf.Append(b, bulk.Dot(c.R, selectors)^t.A, bulk.Dot(c.Gamma, payload)^t.B)
-}
-
-// Product returns the share of ⟨r, selectors⟩·⟨γ, payload⟩, given a client's opened factors.
-// The sum of these over all participants is the true table's sketch. It is the only
-// such sum that may be opened.
-func (t Triple) Product(factors []byte) gf.Element {
-	d, e := gf.At(factors, 0), gf.At(factors, 1)
-	return d.Mul(e^t.B) ^ e.Mul(t.A) ^ t.C
+// Product returns the share of the product of two factors, less a·b, given the shares of the masks
+// a and b, and the factors that were opened under those masks. The masks may serve one check only.
+// Used in two, they would show exactly who had no post.
+func Product(blinded []byte, a, b gf.Element) gf.Element {
+	d, e := gf.At(blinded, 0), gf.At(blinded, 1)
+	return d.Mul(e^b) ^ e.Mul(a)
 }
 
 // Sketch returns the sketch of a table, or of a product share.
 func (c *Check) Sketch(table []byte) (sketch gf.Element) {
-	for row, gamma := range c.Gamma {
-		sketch ^= gamma.Mul(bulk.Dot(c.R, table[row*len(c.R):][:len(c.R)]))
+	for r := range slices.Chunk(c.R, c.Cells) {
+		for _, gamma := range c.Gamma {
+			sketch ^= gamma.Mul(bulk.Dot(r, table[:c.Cells]))
+			table = table[c.Cells:]
+		}
 	}
 	return sketch
 }

@@ -1,5 +1,5 @@
 // Package reveal opens a table that is a sum of products of shared values
-// (docs/factored-tables.md, "Revealing a table").
+// (docs/factored-tables.md, "Reveals").
 //
 // A server that multiplies two shares has a product share: a point on a polynomial of degree four.
 // Five points fix such a polynomial, so seven cannot outvote two lies. If all seven agree, the
@@ -11,28 +11,12 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/lanternwall/lanternwall/internal/factored/bulk"
-	"github.com/lanternwall/lanternwall/internal/factored/gf"
 	"github.com/lanternwall/lanternwall/internal/factored/share"
 	"github.com/lanternwall/lanternwall/internal/submission"
 )
 
 // enoughShares is the number of product shares that fix a polynomial of degree four.
 const enoughShares = 5
-
-// AddZeroShare adds one pair's zero share, f_T(j)·(j·g + j²·h), to a server's product share. That
-// is a pseudorandom sharing of zero. Streams is g and then h, each as long as the product share.
-//
-// The two servers of a pair know their own product shares and the table, which leaves two
-// unknowns in a polynomial of degree four. Those unknowns would link posts to their senders,
-// and so it takes two streams to hide them.
-func AddZeroShare(productShare, streams []byte, pair submission.Pair, server int) {
-	factor := share.Weight(pair, server)
-	for stream := range slices.Chunk(streams, len(productShare)) {
-		factor = gf.Mul(factor, byte(server))
-		bulk.AddScaled(productShare, stream, factor)
-	}
-}
 
 // Unanimous returns the table, of n bytes, if all seven product shares lie on one quartic. Five of
 // them are honest, so the table is right. Six are not enough: two liars can put a wrong quartic

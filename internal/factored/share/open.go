@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"math/bits"
+	"slices"
 
 	"github.com/lanternwall/lanternwall/internal/factored/bulk"
 	"github.com/lanternwall/lanternwall/internal/factored/gf"
@@ -28,7 +29,7 @@ func (p *Shares) Senders(n int) (servers []int) {
 	return servers
 }
 
-// At returns the values at x of the polynomials of least degree through some servers'
+// At returns the values at server x of the polynomials of least degree through some servers'
 // lists, which have one length.
 func (p *Shares) At(through []int, x int) []byte {
 	values := make([]byte, len(p[through[0]-1]))
@@ -109,7 +110,7 @@ func Choose(servers []int, n int) iter.Seq[[]int] {
 	}
 }
 
-// Lagrange returns the factor of each server's point in the value at x of the
+// Lagrange returns the factor of each server's point in the value at server x of the
 // polynomial of least degree through them.
 func Lagrange(servers []int, x int) []byte {
 	factors := make([]byte, len(servers))
@@ -119,14 +120,9 @@ func Lagrange(servers []int, x int) []byte {
 	return factors
 }
 
-// basis returns the value at x of the polynomial of least degree that is 1 at own, and 0 at each
-// other of the roots.
+// basis returns the value at server x of the polynomial of least degree that is 1 at own, and 0 at
+// each other of the roots.
 func basis(own int, roots []int, x int) byte {
-	numerator, denominator := byte(1), byte(1)
-	for _, root := range roots {
-		if root != own {
-			numerator, denominator = gf.Mul(numerator, byte(x^root)), gf.Mul(denominator, byte(own^root))
-		}
-	}
-	return gf.Mul(numerator, gf.Inv(denominator))
+	others := slices.DeleteFunc(slices.Clone(roots), func(root int) bool { return root == own })
+	return gf.Mul(Vanishing(x, others...), gf.Inv(Vanishing(own, others...)))
 }

@@ -1,43 +1,77 @@
 // Package tally works out a server's shares of a closed round of factored tables, over all its
-// clients and on all cores (docs/factored-tables.md, "After the close of a factored round").
+// clients and on all cores (docs/factored-tables.md).
 //
 // Each function goes from values that have been opened to the next share. Every
 // honest server gets the same results from the same ledger, also after a restart.
-// When a share may be sent is for package factored to say.
+// When a share may be sent is for package factored to say. Everything here may be used
+// concurrently.
 package tally
 
 import (
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
-	"iter"
-	"runtime"
-	"sync"
-	"sync/atomic"
+	"slices"
 
 	"github.com/lanternwall/lanternwall/internal/factored/audit"
 	"github.com/lanternwall/lanternwall/internal/factored/claim"
 	"github.com/lanternwall/lanternwall/internal/factored/gf"
 	"github.com/lanternwall/lanternwall/internal/factored/share"
 	"github.com/lanternwall/lanternwall/internal/factored/table"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 const (
+	labelPair         = "lanternwall/v1 factored pair\x00"
+	labelCoin         = "lanternwall/v1 factored coin\x00"
+	labelMask         = "lanternwall/v1 factored mask\x00"
+	labelZeroG        = "lanternwall/v1 factored zero g\x00"
+	labelZeroH        = "lanternwall/v1 factored zero h\x00"
 	labelAudit        = "lanternwall/v1 factored audit\x00"
 	labelCheck        = "lanternwall/v1 factored check\x00"
-	labelZeroShare    = "lanternwall/v1 factored veil\x00"
-	labelProductShare = "lanternwall/v1 factored point\x00"
+	labelProductShare = "lanternwall/v1 factored product share\x00"
 	labelSum          = "lanternwall/v1 factored sum\x00"
 )
+
+// CoinSize is the length of a coin.
+const CoinSize = 32
+
+// A Coin is bytes that nobody knows until the servers open them.
+type Coin [CoinSize]byte
+
+// Clients are all that a server needs of some submissions.
+type Clients struct {
+	Claims []byte // one after another
+	Keys   []share.Keys
+}
+
+// Append adds a client.
+func (c *Clients) Append(claim []byte, keys share.Keys) {
+	c.Claims, c.Keys = append(c.Claims, claim...), append(c.Keys, keys)
+}
+
+// Len returns the number of clients.
+func (c *Clients) Len() int { return len(c.Keys) }
 
 // A Round is a closed round, as one server sees it. Its methods change nothing.
 type Round struct {
 	Federation    [32]byte
 	Number        uint64
-	Width         table.Width
 	Server        int
-	Clients       []*share.Share // in the order of admission
-	Contributions []*share.Share // of servers; they count only in coins and zero shares
+	Shape         *table.Shape
+	Clients       Clients      // in the order of admission
+	Contributions []share.Keys // likewise; they give the coins, masks and zero shares
+
+	// streams, if it is set, stands in for [share.Planes.AddStreams]. The argument for privacy takes
+	// the streams to be any bytes at all, and so does its test.
+	streams func(share.Planes, *share.Keys, *share.Weights)
+}
+
+func (r *Round) addStreams(p share.Planes, keys *share.Keys, weights *share.Weights) {
+	if r.streams != nil {
+		r.streams(p, keys, weights)
+	} else {
+		p.AddStreams(keys, weights)
+	}
 }
 
 // hash binds some bytes to a purpose and to the round.
@@ -50,24 +84,11 @@ func (r *Round) hash(label string, parts ...[]byte) [32]byte {
 	return [32]byte(h.Sum(nil))
 }
 
-// xorAll adds up 32 bytes of everything that was admitted. The contributions keep the result secret
-// from liars who have let only their own clients in.
-func (r *Round) xorAll(of func(*share.Share) []byte) []byte {
-	sum := make([]byte, 32)
-	for _, list := range [][]*share.Share{r.Clients, r.Contributions} {
-		for _, s := range list {
-			subtle.XORBytes(sum, sum, of(s))
-		}
-	}
-	return sum
-}
-
-func (r *Round) coin(n int) []byte {
-	return r.xorAll(func(s *share.Share) []byte { return s.Coins[n][:] })
-}
-
 // Coin returns the share of the audit's coin.
-func (r *Round) Coin() []byte { return r.coin(0) }
+func (r *Round) Coin() []byte { return name{r, 1, 0}.Coin(0) }
+
+// HashSum returns the hash by which a verdict names the round's sum, which is the audit's coin.
+func (r *Round) HashSum(coin []byte) [32]byte { return r.hash(labelSum, coin) }
 
 // An Audit is a round whose first coin has been opened.
 type Audit struct {
@@ -76,33 +97,35 @@ type Audit struct {
 }
 
 // Audit returns the audit that an opened coin gives.
-func (r *Round) Audit(coin claim.Coin) *Audit {
-	return &Audit{r, audit.NewChallenge(r.hash(labelAudit, coin[:]), r.Width, len(r.Clients))}
+func (r *Round) Audit(coin Coin) *Audit {
+	return &Audit{r, audit.NewChallenge(r.hash(labelAudit, coin[:]), r.Shape, r.Clients.Len())}
 }
 
 // Claims returns the shares of all clients' claims, and a function that turns the
-// opened claims into the shares of their tests.
+// opened claims into the shares of their tests. That function works once.
 func (a *Audit) Claims() (claims []byte, tests func(opened []byte) []byte) {
-	r := a.round
-	claims, lanes := make([]byte, len(r.Clients)*audit.ClaimsSize), make([]gf.Element, len(r.Clients))
-	parallel(len(r.Clients), batch, func(mine ranges) {
-		selectors, scratch := make([]byte, r.Width.Cells()), make([]byte, r.Width.SelectorsSize())
-		defer clear(selectors)
+	r, n := a.round, a.round.Clients.Len()
+	claims, pending := make([]byte, n*audit.ClaimsSize), make([]audit.Pending, n)
+	parallel(n, batch, func(mine ranges) {
+		e, selectors := r.newExpander(), make([]byte, 8*r.Shape.SelectorsSize())
+		defer e.erase()
 		for from, to := range mine {
 			for i := from; i < to; i++ {
-				r.Clients[i].Selectors(selectors, scratch, 0)
-				_, lanes[i] = a.challenge.Claims(itemAt(claims, i, audit.ClaimsSize)[:0], r.Clients[i], selectors)
+				e.load(i, claim.SecretsSize(r.Shape))
+				bits := e.secrets.Cut(0, r.Shape.SelectorsSize())
+				bits.AddBits(selectors)
+				a.challenge.Claims(itemAt(claims, i, audit.ClaimsSize)[:0], &pending[i], e.values(), selectors)
+				clear(selectors)
 			}
 		}
 	})
 	return claims, func(opened []byte) []byte {
-		defer clear(lanes)
-		tests := make([]byte, len(r.Clients)*gf.ElementSize)
-		parallel(len(r.Clients), batch, func(mine ranges) {
+		defer clear(pending)
+		tests := make([]byte, n*gf.ElementSize)
+		parallel(n, batch, func(mine ranges) {
 			for from, to := range mine {
 				for i := from; i < to; i++ {
-					test := a.challenge.Test(r.Clients[i], itemAt(opened, i, audit.ClaimsSize), lanes[i])
-					gf.Append(itemAt(tests, i, gf.ElementSize)[:0], test)
+					gf.Append(itemAt(tests, i, gf.ElementSize)[:0], pending[i].Test(itemAt(opened, i, audit.ClaimsSize)))
 				}
 			}
 		})
@@ -121,33 +144,41 @@ func Convicted(tests []byte) (indices []int) {
 	return indices
 }
 
-// itemAt returns item i of a list of items of one size.
-func itemAt(list []byte, i, size int) []byte { return list[i*size : (i+1)*size : (i+1)*size] }
+// A Crowd is a round's participants.
+type Crowd struct {
+	round        *Round
+	participants []participant
+}
 
-const (
-	// batch is how many clients a core takes at a time.
-	batch = 32
-	// maxWorkers bounds memory: each worker may hold a table, of up to 22 MB.
-	maxWorkers = 16
-)
+type participant struct {
+	client int // its index
+	shift  gf.Element
+}
 
-// ranges are the parts of some work that fall to one core: half-open ranges of indices.
-type ranges = iter.Seq2[int, int]
-
-// parallel cuts the numbers below n into ranges of up to size, and works on them on all cores.
-func parallel(n, size int, worker func(mine ranges)) {
-	var taken atomic.Int64
-	mine := func(yield func(from, to int) bool) {
-		for {
-			from := int(taken.Add(int64(size))) - size
-			if from >= n || !yield(from, min(from+size, n)) {
-				return
-			}
+// Crowd returns the round's clients without those at some indices, which are in ascending order.
+func (a *Audit) Crowd(convicted []int) *Crowd {
+	c := &Crowd{a.round, make([]participant, 0, len(a.challenge.Shifts))}
+	for i, shift := range a.challenge.Shifts {
+		if _, found := slices.BinarySearch(convicted, i); !found {
+			c.participants = append(c.participants, participant{i, shift})
 		}
 	}
-	var workers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), maxWorkers, (n+size-1)/size) {
-		workers.Go(func() { worker(mine) })
+	return c
+}
+
+// Outline returns a crowd of which only the size is known. Its reveals have their sizes, their
+// hashes and their checks' maps, which anyone can work out, but no shares.
+func (r *Round) Outline(participants int) *Crowd { return &Crowd{r, make([]participant, participants)} }
+
+// Len returns the number of participants.
+func (c *Crowd) Len() int { return len(c.participants) }
+
+// Read returns the valid posts in the accepted sheet, and the number of its tags. It reports false
+// if the sheet does not peel, and the round must be widened.
+func (c *Crowd) Read(sheet []byte) (posts []record.Post, count int, ok bool) {
+	p := c.round.Shape.Peel(sheet)
+	if !p.Complete {
+		return nil, 0, false
 	}
-	workers.Wait()
+	return p.Posts, len(p.Tags), true
 }
