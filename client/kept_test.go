@@ -19,9 +19,11 @@ func (w *testFederation) wantKept(why client.Reason) {
 }
 
 // sendMissed gives the owner's word for each post that is kept because of missed rounds.
-func (w *testFederation) sendMissed() {
+func (w *testFederation) sendMissed() { w.sendKept(client.Missed) }
+
+func (w *testFederation) sendKept(why client.Reason) {
 	for _, p := range w.client.Waiting() {
-		if p.Kept == client.Missed {
+		if p.Kept == why {
 			must.Get(0, w.client.SendAgain(p.ID))
 		}
 	}

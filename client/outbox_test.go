@@ -248,7 +248,11 @@ func TestTracesAreTheSameWithAndWithoutPosts(t *testing.T) {
 			w.until(5, 0)
 			w.set(serverBehaviour{}, everyone...)
 		},
-		"jammed":      func(w *testFederation) { w.abort(3, record.Published) },
+		"jammed": func(w *testFederation) {
+			w.abort(3, record.Published)
+			w.until(4, 0.5)
+			w.sendKept(client.Unrecovered)
+		},
 		"short stop":  restart(func(w *testFederation) { w.stop() }, 0),
 		"short crash": restart((*testFederation).crash, 1),
 		"long crash": func(w *testFederation) {

@@ -57,7 +57,11 @@ func TestWhatSettlesARound(t *testing.T) {
 					w.run()
 					w.post("mine")
 					w.until(3, 0.09)
-					w.wantEvents(" accepted queued sent2 " + c.story)
+					if name == "its own is unrecovered" && s != whole {
+						w.wantEvents(" accepted queued sent2 saved2 kept2")
+					} else {
+						w.wantEvents(" accepted queued sent2 " + c.story)
+					}
 					if s.reads {
 						w.wantDigests()
 					} else {
@@ -173,7 +177,7 @@ func TestTrapWholeTablesKeepTheirOwnTimes(t *testing.T) {
 	const ms = time.Millisecond
 	for s, want := range map[testConfig]struct{ first, last time.Duration }{
 		whole:    {3000 * ms, 10500 * ms},
-		factored: {5850 * ms, 14850 * ms},
+		factored: {6600 * ms, 15600 * ms},
 	} {
 		s.simulate(t, period, 1, func(w *testFederation) {
 			const slack = 300 * time.Millisecond

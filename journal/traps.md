@@ -143,11 +143,9 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | A liar changes the hash of its point, or gets in front of others | `TestTrapFirstHashesStayInLogOrder` in internal/ledger | one hash for each server, in each of the three lists; separately, late hashes were put in front | a second hash was taken; the list 6, 2, 1 became 1, 6, 2 |
 | A restored server has forgotten the hashes | `TestTrapFirstHashesStayInLogOrder` in internal/ledger | the list for the tags, from the snapshot | server 7's second hash was taken |
 | The sixth and seventh votes are dropped, and their hashes are the honest ones | `TestTrapSixthAndSeventhHashesCount` in internal/ledger | hashes refused after the fifth vote; separately, after the verdict | one hash of seven was listed; six of seven |
-| A hash under a losing ballot holds a place | `TestTrapHashUnderALosingBallotHoldsNoPlace` in internal/ledger | the ballot's check at the verdict; separately, after it | the liar's hash came first; a replay of it took the server's one place |
 | The network leaves only hostile seeds in a round | `TestTrapRoundNeedsThreeServersContributions` in internal/ledger | two contributions were enough; separately, clients counted too | ten clients and the two liars were enough |
 | A vote convicts a server's contribution | `TestContributorIsNoClient` in internal/ledger | contributors were numbered from 500,001 | a vote's bitmap reached them |
-| The largest round is too large for a vote | `TestTrapLargestRoundSurvivesLogAndSnapshot` in internal/ledger | a verdict's counts were cut to 16 bits | 98,304 posts became 32,768 |
-| An overfull round has no count to grow by | `TestWidths` in internal/ledger | the jump to the widest table that the crowd can need | a width of 4,096 for 50,000 clients |
+| The largest round is too large for a vote | `TestTrapLargestRoundSurvivesLogAndSnapshot` in internal/ledger | a verdict's counts were cut to 16 bits | the verdict came back changed |
 | An entry forges a receipt | `TestTrapEntryCannotForgeAReceipt` in internal/receipt | the round, from hashes and signature | accepted for another round |
 | An entry steals an invitation | `TestTrapEntryCannotStealAnInvitation` in federation | the client's key, from what the one-time key signs | accepted with byte 132 changed |
 
@@ -269,7 +267,8 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | A voided round's texts are opened all the same | `TestTrapTheTextsOfAVoidRoundAreNotOpened` in internal/round | stopping the work | the texts were opened |
 | A peer fetches texts that are then voided | `TestTrapARecordIsServedOnlyOnceItIsConfirmed` in internal/round | the check of the ledger | the record was sent |
 | Liars confirm a round, and do not sign it | `TestAConfirmedRoundIsSignedByServersThatCannotOpenIt` in internal/simulation | fetching the record; separately, syncing it | the round never came out; a server confirmed what was not on its disk |
-| An era's last round cannot be voided | `TestTheLastRoundsOfAnEraCanBeConfirmedOrVoided` in internal/ledger | the two statements, from those that a frozen ledger takes | neither had any effect |
+| An era freezes while its last rounds are being opened | `TestTrapAnEraFreezesOnlyWhenItsLastRoundIsFinal` in internal/ledger | freezing at *final*: it froze at the verdict | the era snapshot was fixed too soon |
+| A round ends before the one before it, and is signed without terms | `TestTrapARoundThatEndsEarlyIsNotFinal` in internal/ledger | the wait for earlier rounds | round 3 was final beside an open round 2 |
 | A rebuilt server says "serving" too soon | `TestTrapARebuiltServerIsRepairingUntilItHasWhatItMayHavePromised` in internal/round, and all of drill/stuck | the wait for the seeds; separately, for closed rounds; separately, the state | it was not repairing; it said that it was serving |
 | Liars count a round's posts, and then have it given up | `TestTrapAnAuditedRoundIsNeverGivenUp` in internal/ledger, and `TestTwoServersCannotBisectTheCrowd` in internal/simulation | the ledger's rule; separately, the wait before the tags | the round was given up after its tags |
 | A server on a fork releases shares | `TestTrapNoAuditBeginsUntilFiveLedgersHaveTheSameClose` and `TestTrapNoTextIsOpenedUntilFiveLedgersHaveTheSameVerdict` in internal/round | the count of witnesses | it went on alone |

@@ -3,11 +3,13 @@ package ledger
 import (
 	"bytes"
 	"crypto/sha256"
+	"reflect"
 	"testing"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -101,5 +103,19 @@ func TestTheTimeIsSetBackWhileNoRoundIsOpen(t *testing.T) {
 	period, first := w.fed.Period, w.round(6).Terms.Deadline
 	if left := first.Sub(now); left < period || left > 2*period || w.round(7).Terms.Deadline.Sub(first) != period {
 		t.Errorf("the next rounds are due at %v and %v", first, w.round(7).Terms.Deadline)
+	}
+}
+
+func TestTrapLargestRoundSurvivesLogAndSnapshot(t *testing.T) {
+	w := openedLedger(t, factored, 0)
+	v := record.Verdict{Outcome: record.Published, Participants: MaxClients - crowd}
+	for id := range uint32(crowd) {
+		v.Convicted = append(v.Convicted, MaxClients-crowd+id+1)
+	}
+	vote := must.Get(Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), VerdictVote{2, v})))
+	w.submit(Close{2}, five...)
+	w.submit(vote.Statement, five...)
+	if w.restore(); !reflect.DeepEqual(w.round(2).Verdict, &v) {
+		t.Error("the verdict has changed")
 	}
 }

@@ -17,11 +17,7 @@ import (
 // withShortAbsence returns a ledger that sweeps after every published round, and whose
 // members have really enrolled: member n with secretKey(n) and invitation n.
 func withShortAbsence(t *testing.T, count uint32) *testLedger {
-	return withShortAbsenceOf(t, federation.Factored, count)
-}
-
-func withShortAbsenceOf(t *testing.T, tables federation.Tables, count uint32) *testLedger {
-	w := openedLedger(t, federationtest.Options{Tables: tables, Absence: sweepsPerAbsence * 30 * time.Second}, 0)
+	w := openedLedger(t, federationtest.Options{Absence: sweepsPerAbsence * 30 * time.Second}, 0)
 	for n := range count {
 		w.submit(enrol(w.fed.Invite(n+1).Enrol(secretKey(n+1))), 1)
 	}

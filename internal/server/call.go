@@ -17,7 +17,7 @@ var errUnexpected = errors.New("unexpected message")
 // minBulkCost bytes.
 const (
 	bulkRate    = 4 << 20  // bytes a second
-	bulkBurst   = 64 << 20 // more than any message
+	bulkBurst   = 96 << 20 // more than any message
 	minBulkCost = 16 << 10
 )
 
