@@ -11,12 +11,14 @@
 //	repair.go   a server that missed its part fetches that from its peers
 //	vote.go     the round closes
 //	witness.go  five servers agree on the ledger, and on the audit, before anything is opened
+//	steps.go    shares are exchanged, and opened
 //	finish.go   the audit, the verdict, the cosignatures
 //	texts.go    after the verdict, the texts are opened and the log confirms them
 //	publish.go  the record joins the archive
 //
 // A [Manager] starts and erases the rounds, and is all that a server calls. What a round needs of a
-// kind of table is in table.go and attachment.go. Shares leave only through feed.go. The rules for
+// kind of table is in table.go and attachment.go. Shares leave only through feed.go, or on
+// a request that the table answers. The rules for
 // sealing keys are in keys.go.
 //
 // The code reacts to state, never to events. Each task waits until the ledger or

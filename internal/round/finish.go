@@ -35,6 +35,11 @@ func (r *Round) finish() {
 	if r.reportError("find the record", err) {
 		return
 	}
+	// The record has the terms of two rounds on, which exist only once every earlier round has ended too.
+	if r.Await(r.Alive, func() bool { return r.Final }) != nil {
+		return
+	}
+	result.Next = r.Next
 	r.MarkStage("confirm")
 	r.reportError("co-sign", r.cosign(*result))
 }
@@ -63,7 +68,7 @@ func (r *Round) audit() error {
 	verdict, sum, err := r.table.Audit(r.Undecided)
 	done()
 	if err == nil && sum != nil {
-		r.sum, err = sum, r.write(sumFile, sum)
+		r.sum, err = sum, r.Write(sumFile, sum)
 	}
 	if err != nil {
 		return err
@@ -86,7 +91,7 @@ func (r *Round) loadSum(ctx context.Context, v record.Verdict) error {
 	if r.sum == nil {
 		return ctx.Err()
 	}
-	return r.write(sumFile, r.sum)
+	return r.Write(sumFile, r.sum)
 }
 
 // fetch returns bytes that the ledger names by hash, and that check accepts. It takes the bytes
@@ -104,7 +109,7 @@ func (r *Round) fetch(
 	defer stop()
 	var requests task.Group
 	var found []byte
-	r.retryEachPeer(requestCtx, &requests, 2*Tick, func(from int) bool {
+	r.RetryEachPeer(requestCtx, &requests, 2*Tick, func(from int) bool {
 		Call(requestCtx, r.Host, from, request, wire.MaxControlMessage+limit, func(m *wire.Data) error {
 			if !check(m.Bytes) {
 				return r.ReportLie(from, lie, r.Number)

@@ -75,7 +75,7 @@ func (h *Host) ownKeys() (k ownKeys) {
 		}
 		k.round = view.Number
 	}
-	// The round before the newest is the oldest without a verdict.
+	// The round before the newest is the oldest that is not final.
 	k.expired = k.round > 0 && keyEpoch(k.round-1) > keyEpoch(since)
 	return k
 }

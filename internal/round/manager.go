@@ -45,7 +45,7 @@ func (mgr *Manager) Run(ctx context.Context) { mgr.h.Locked(func() { mgr.run(ctx
 func (mgr *Manager) run(ctx context.Context) {
 	h := mgr.h
 	var tasks task.Group
-	h.retryEachPeer(ctx, &tasks, 5*Tick, func(from int) bool { return h.catchUp(ctx, from) })
+	h.RetryEachPeer(ctx, &tasks, 5*Tick, func(from int) bool { return h.catchUp(ctx, from) })
 	var erasedFloor, erasedNext, reported uint64
 	h.Until(ctx, &h.hostChanged, func() bool {
 		views, next, floor := h.ledgerRounds(), h.Archive.NextRound(), h.firstUnpublished()
@@ -73,9 +73,9 @@ func (mgr *Manager) run(ctx context.Context) {
 			}
 		}
 		// The round may have been dropped already; peers still want to know that
-		// we keep up. The round must be decided, as all but the ledger's last two rounds are.
-		decided := len(views) > 0 && next <= views[len(views)-2].Number
-		if caughtUp && decided && reported < next {
+		// we keep up. The round must be final, as all but the ledger's last two rounds are.
+		final := len(views) > 0 && next <= views[len(views)-2].Number
+		if caughtUp && final && reported < next {
 			reported = next
 			h.Submit(ledger.Published{Round: next - 1})
 		}
@@ -303,6 +303,8 @@ func (mgr *Manager) handleRequest(ctx context.Context, from int, request wire.Me
 		return mgr.serve(m.Round, conn, func(r *Round) error { return r.serveSum(conn) })
 	case *wire.WantRecord:
 		return mgr.serve(m.Round, conn, func(r *Round) error { return r.serveRecord(conn) })
+	case *wire.WantProducts:
+		return mgr.serve(m.Round, conn, func(r *Round) error { return r.table.ServeProducts(ctx, from, m, conn) })
 	case *wire.WantBucket:
 		return mgr.serve(m.Round, conn, func(r *Round) error { return r.table.ServeBucket(from, m.Bucket, conn) })
 	}

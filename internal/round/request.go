@@ -11,7 +11,7 @@ import (
 )
 
 // No wait may depend on any two peers. So there are two ways to make a request of several:
-// [Host.retryEachPeer] and [Host.Hedge].
+// [Host.RetryEachPeer] and [Host.Hedge].
 
 const (
 	// HedgeDelay is the least time that peers get before they count as slow.
@@ -48,9 +48,9 @@ func Call[M wire.Message](
 	})
 }
 
-// retryEachPeer starts a task for each peer, which calls attempt again and again until ctx ends.
+// RetryEachPeer starts a task for each peer, which calls attempt again and again until ctx ends.
 // The task pauses after each attempt that reports no progress.
-func (h *Host) retryEachPeer(ctx context.Context, group *task.Group, pause time.Duration, attempt func(from int) bool) {
+func (h *Host) RetryEachPeer(ctx context.Context, group *task.Group, pause time.Duration, attempt func(from int) bool) {
 	for _, from := range h.Others {
 		h.Start(group, func() {
 			for ctx.Err() == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -30,15 +31,18 @@ type Table interface {
 
 	// Audit runs from the close, with every bucket known, until ctx ends. Unless its
 	// verdict is to abort, it also returns the sum: all that was opened and that the
-	// texts will need. The verdict names the sum by hash. It releases no share of the
-	// tags until [Round.AwaitAudit] has returned.
+	// texts will need. The verdict names the sum by hash. It releases no share that
+	// says anything about posts until [Round.AwaitAudit] has returned. If it
+	// votes to publish without that, it first calls [Round.SecureAdmissions].
 	Audit(ctx context.Context) (v record.Verdict, sum []byte, err error)
 	// Adopt reports whether sum is the one that a decided verdict names, and if so
 	// keeps it for Texts. This server may have had no part in the audit.
 	Adopt(v record.Verdict, sum []byte) bool
-	// Texts opens the posts and puts them in the record. It may also mark the record as having
-	// unrecovered posts. It is called only once the verdict is in the log.
+	// Texts opens the posts and puts them in the record. It may also set the record's count, and mark it
+	// as having unrecovered posts. It is called only once the verdict is in the log, and witnessed.
 	Texts(ctx context.Context, result *record.Record) error
+	// ServeProducts answers a peer's request for the shares that are too long for the feed.
+	ServeProducts(ctx context.Context, to int, request *wire.WantProducts, conn Replier) error
 	// Forget lets go of all that came from seeds. It is called once the round and its tasks have ended.
 	Forget()
 
@@ -49,8 +53,13 @@ type Table interface {
 type Layout struct {
 	Claim int                         // in every header
 	Sum   int                         // at most
-	Share func(step, clients int) int // at most
-	Steps []string                    // the names of the steps at which shares are released
+	Share func(step, clients int) int // at most; zero if a round of so many clients has no such step
+	Steps []string                    // the names of the first steps. No later step has longer shares.
+
+	// Reveals returns the most reveals that a round of so many clients can have. Each has facts to witness.
+	Reveals func(clients int) int
+	// Shape is what servers must agree on about the table, and the terms do not say.
+	Shape []byte
 
 	Body       int // that a client uploads beside its header; see [Attachments]
 	Attachment int // of each forward

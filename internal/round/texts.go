@@ -12,15 +12,16 @@ import (
 // This file takes a round from its verdict to the record that this server may sign.
 // See "Confirming or voiding a round" in docs/protocol.md.
 
-// RecordFile has the unsigned record, with every text in the clear.
+// RecordFile has the unsigned record, with every text in the clear. It lacks the next terms, as do
+// the bytes that are hashed and served: a peer could forge what the hash did not cover.
 const RecordFile = "record"
 
-// finalRecord returns the one record that the ledger allows a decided round to have.
+// finalRecord returns the one record that the ledger allows a decided round to have, without the next terms.
 func (r *Round) finalRecord() (*record.Record, error) {
 	if !r.Aborted() {
 		r.Spawn(func() { r.reportError("open the texts", r.openTexts(r.notVoided)) })
 	}
-	if err := r.Await(r.Alive, func() bool { return r.Aborted() || r.Confirmed() }); err != nil {
+	if err := r.Await(r.Alive, func() bool { return r.Ended() }); err != nil {
 		return nil, err
 	}
 	if r.Aborted() {
@@ -86,11 +87,15 @@ func (r *Round) saveRecord(encoded []byte, hash [32]byte) error {
 	}
 	r.record, r.recordHash = encoded, hash
 	r.Changed.Broadcast()
-	return r.write(RecordFile, encoded)
+	return r.Write(RecordFile, encoded)
 }
 
+// NoteTexts says that this server has accepted a table with the round's texts in it, though it may
+// take a widening to read them all. Its operator must not vote to void the round.
+func (r *Round) NoteTexts() { r.textsSeen = true }
+
 // hasTexts reports whether this server has opened the posts, in this run or an earlier one.
-func (r *Round) hasTexts() bool { return r.record != nil || r.read(RecordFile) != nil }
+func (r *Round) hasTexts() bool { return r.textsSeen || r.record != nil || r.read(RecordFile) != nil }
 
 func (r *Round) hasConfirmedRecord() bool { return r.Confirmed() && r.recordHash == r.RecordHash }
 

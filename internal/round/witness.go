@@ -14,8 +14,8 @@ import (
 // a share: five servers must say that their ledgers have the same fact. Three of those are honest,
 // so if the log ever forks, at most one side goes on. See "Witnessing" in docs/protocol.md.
 
-// witness tells the peers of each fact that this server's ledger has about the round. It does so
-// whether or not this server has any use for the fact.
+// witness tells the peers of the close, the audit and the verdict, as this server's ledger has them.
+// It does so whether or not this server has any use for the fact.
 func (r *Round) witness() {
 	if r.Await(r.Alive, func() bool { return r.closed() && len(r.buckets) == len(r.Buckets) }) != nil {
 		return
@@ -27,58 +27,79 @@ func (r *Round) witness() {
 		worked.Buckets = append(worked.Buckets, b.Submissions)
 	}
 	var closeHash [32]byte
-	r.Unlocked(func() { closeHash, _ = worked.HashFact(ledger.FactClose) })
-
-	own := &r.peerStates[r.Self-1].facts
-	say := func(fact ledger.Fact, hash [32]byte) {
-		own[fact] = hash
-		r.appendToFeed(&wire.Witness{Fact: uint8(fact), Hash: hash})
-	}
-	say(ledger.FactClose, closeHash)
+	r.Unlocked(func() { closeHash, _ = worked.HashFact(ledger.FactClose, ledger.Basis{Shape: r.layout.Shape}) })
+	r.say(ledger.FactClose, closeHash)
 	r.Await(r.Alive, func() bool {
-		for fact := ledger.FactAudit; fact < ledger.NumFacts; fact++ {
-			if hash, known := r.HashFact(fact); known && own[fact] == [32]byte{} {
-				say(fact, hash)
-			}
-		}
-		return false
+		r.Witness(ledger.FactAudit, ledger.Basis{})
+		return r.Witness(ledger.FactVerdict, ledger.Basis{})
 	})
+}
+
+// Witness tells the peers of a fact, if the ledger has it and that was not done before. It reports
+// whether the fact has been told. The table does this for its checks, since only it has their basis.
+func (r *Round) Witness(fact ledger.Fact, basis ledger.Basis) bool {
+	if _, said := r.peerStates[r.Self-1].facts[fact]; said {
+		return true
+	}
+	hash, known := r.HashFact(fact, basis)
+	if known {
+		r.say(fact, hash)
+	}
+	return known
+}
+
+func (r *Round) say(fact ledger.Fact, hash [32]byte) {
+	r.peerStates[r.Self-1].facts[fact] = hash
+	r.appendToFeed(&wire.Witness{Fact: uint32(fact), Hash: hash})
+}
+
+func (r *Round) handleWitness(from int, m *wire.Witness) error {
+	if ledger.Fact(m.Fact) >= ledger.CheckFact(r.layout.Reveals(r.mostClients()), federation.Quorum) {
+		return errUnexpected
+	}
+	r.peerStates[from-1].facts[ledger.Fact(m.Fact)] = m.Hash
+	r.Changed.Broadcast()
+	return nil
 }
 
 // Witnessed reports whether this server's ledger has a fact, and four peers have said the same
 // of that fact and of the close.
 func (r *Round) Witnessed(fact ledger.Fact) bool {
-	own, alike := &r.peerStates[r.Self-1].facts, 0
+	own, alike := r.peerStates[r.Self-1].facts, 0
 	for i := range r.peerStates {
-		if said := &r.peerStates[i].facts; said[fact] == own[fact] && said[ledger.FactClose] == own[ledger.FactClose] {
+		if said := r.peerStates[i].facts; said[fact] == own[fact] && said[ledger.FactClose] == own[ledger.FactClose] {
 			alike++
 		}
 	}
-	return own[fact] != [32]byte{} && alike >= federation.Quorum
+	return own[fact] != [32]byte{} && own[ledger.FactClose] != [32]byte{} && alike >= federation.Quorum
 }
 
 const auditFile = "audit"
 
-// SubmitAudit tells the log the result of this server's audit, once that is on disk. With the
-// result and their seeds, any five honest servers must be able to open the tags, through any
-// restart. So the result is empty if they can work it out again from the seeds.
-func (r *Round) SubmitAudit(result []byte) (err error) {
+// SecureAdmissions does what a server must do before it helps to make a round impossible to give up.
+// It waits while the round may repeat a post, and puts the admissions and every seed on disk.
+func (r *Round) SecureAdmissions() error {
 	held, _ := r.Lookup(slices.Concat(r.Buckets...))
 	r.awaitNoCopy(held)
-	if err = r.Alive.Err(); err != nil { // a shutdown ends that wait too
+	if err := r.Alive.Err(); err != nil { // a shutdown ends that wait too
 		return err
 	}
-	if err = r.saveAdmissions(); err != nil {
+	if err := r.saveAdmissions(); err != nil {
 		return err
 	}
 	// A submission that was admitted beside absent servers may be on fewer honest disks than that takes.
-	if err = r.saveHeld(r.Alive, held); err != nil {
+	return r.saveHeld(r.Alive, held)
+}
+
+// SubmitAudit tells the log the result of this server's audit, once that is on disk. With the
+// result and their seeds, any five honest servers must be able to open the tags, through any
+// restart.
+func (r *Round) SubmitAudit(result []byte) error {
+	if err := r.SecureAdmissions(); err != nil {
 		return err
 	}
-	if len(result) > 0 {
-		if err = r.write(auditFile, result); err != nil {
-			return err
-		}
+	if err := r.Write(auditFile, result); err != nil {
+		return err
 	}
 	r.auditResult, r.auditResultHash = result, sha256.Sum256(result)
 	r.Submit(ledger.Audited{Round: r.Number, Hash: r.auditResultHash})

@@ -24,6 +24,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/table"
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
+	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -75,7 +76,13 @@ func (w *wholeTable) Layout() round.Layout {
 	l := round.Layout{
 		Attachment: field.ElementSize * w.scheme.FragmentLen(),
 		Sum:        2 * field.ElementSize * shape.Len(),
-		Share:      func(_, clients int) int { return field.ElementSize * tally.MaxShare(shape, clients) },
+		Reveals:    func(int) int { return 0 },
+	}
+	l.Share = func(step, clients int) int {
+		if step >= int(tally.Steps) {
+			return 0
+		}
+		return field.ElementSize * tally.MaxShare(shape, clients)
 	}
 	l.Claim, l.Body = w.scheme.Sizes()
 	for step := range tally.Steps {
@@ -136,6 +143,11 @@ func (w *wholeTable) Audit(ctx context.Context) (v record.Verdict, encoded []byt
 	})
 	w.sum = sum
 	return v, encoded, err
+}
+
+// ServeProducts has nothing to send: every share of a whole table is in the feed.
+func (w *wholeTable) ServeProducts(context.Context, int, *wire.WantProducts, round.Replier) error {
+	return nil
 }
 
 func (w *wholeTable) Forget() {

@@ -262,4 +262,4 @@ func (h *Host) Damaged(uint64, string)                  { h.Do(func() { h.SawCor
 func (h *Host) NotVouching(uint64, string)              {}
 func (h *Host) GivingUp(uint64)                         {}
 func (h *Host) Auditing() func()                        { return func() {} }
-func (h *Host) Finished(*record.Round, []round.Stage)   {}
+func (h *Host) Finished(*record.Round, round.Work)      {}

@@ -22,12 +22,13 @@ const metricPrefix = "lanternwall_"
 type Metrics struct {
 	registry *prometheus.Registry
 
-	received, sent, auditCPU      prometheus.Counter
-	events                        map[round.Event]prometheus.Counter
-	posts, unrecovered, convicted prometheus.Counter
-	rounds, lies                  *prometheus.CounterVec
-	participants, capacity        prometheus.Gauge
-	finalize                      prometheus.Histogram
+	received, sent, auditCPU       prometheus.Counter
+	events                         map[round.Event]prometheus.Counter
+	posts, unrecovered, convicted  prometheus.Counter
+	widenings, wideningSeconds     prometheus.Counter
+	rounds, lies                   *prometheus.CounterVec
+	participants, capacity, sheets prometheus.Gauge
+	finalize                       prometheus.Histogram
 }
 
 func newMetrics(fed *federation.Federation) *Metrics {
@@ -55,13 +56,16 @@ func newMetrics(fed *federation.Federation) *Metrics {
 			round.Dropped:  counter("dropped_forwards_total", "Parts not forwarded because a peer was too slow."),
 			round.Repaired: counter("repaired_total", "Admitted submissions that had to be fetched from peers."),
 		},
-		posts:        counter("posts_total", "Posts published."),
-		unrecovered:  counter("unrecovered_total", "Posts that a table did not determine, and that were sent again."),
-		convicted:    counter("convicted_total", "Convictions for a malformed table."),
-		rounds:       counters("rounds_total", "Rounds finished, by outcome.", "outcome"),
-		lies:         counters("lies_total", "Times that a peer was caught lying, by what about.", "server", "about"),
-		participants: gauge("participants", "The crowd of the last round."),
-		capacity:     gauge("capacity", "The capacity in the newest terms."),
+		posts:           counter("posts_total", "Posts published."),
+		unrecovered:     counter("unrecovered_total", "Posts that a table did not determine, and that were sent again."),
+		convicted:       counter("convicted_total", "Convictions for a malformed table."),
+		rounds:          counters("rounds_total", "Rounds finished, by outcome.", "outcome"),
+		lies:            counters("lies_total", "Times that a peer was caught lying, by what about.", "server", "about"),
+		participants:    gauge("participants", "The crowd of the last round."),
+		capacity:        gauge("capacity", "The capacity in the newest terms."),
+		widenings:       counter("widenings_total", "Rounds whose posts overflowed one sheet."),
+		wideningSeconds: counter("widening_seconds_total", "Time that this server spent on widenings that it finished."),
+		sheets:          gauge("sheets", "The sheets of the last round that this server widened."),
 		finalize: with.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "finalize_seconds", Help: "From a round's close until it was co-signed.",
 			Buckets: []float64{0.5, 1, 2, 3, 4, 6, 10, 30, 60},
@@ -95,6 +99,16 @@ func (m *Metrics) countPublished(round *record.Round, now time.Time) {
 	m.participants.Set(float64(round.Participants))
 	m.capacity.Set(float64(round.Next.Capacity))
 	m.finalize.Observe(now.Sub(round.Closed).Seconds())
+}
+
+func (m *Metrics) countWidening(work round.Work) {
+	for _, stage := range work.Stages {
+		if stage.Name == round.StageWidening {
+			m.widenings.Inc()
+			m.wideningSeconds.Add(stage.Took.Seconds())
+			m.sheets.Set(float64(work.Sheets))
+		}
+	}
 }
 
 // Meter counts a connection's bytes into the totals.

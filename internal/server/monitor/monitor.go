@@ -110,13 +110,18 @@ func (m *Monitor) Auditing() (done func()) {
 	return func() { m.auditCPU.Add(max(0, cputime.Seconds()-start)) }
 }
 
-func (m *Monitor) Finished(published *record.Round, took []round.Stage) {
+func (m *Monitor) Finished(published *record.Round, work round.Work) {
 	var stages []any
-	for _, stage := range took {
+	for _, stage := range work.Stages {
 		stages = append(stages, stage.Name, stage.Took.Round(time.Millisecond))
 	}
 	m.countPublished(published, m.now())
-	m.logger.Info("round is out", "round", published.Number, "outcome", published.Outcome.String(),
+	m.countWidening(work)
+	logger := m.logger
+	if work.Sheets > 0 {
+		logger = logger.With("sheets", work.Sheets)
+	}
+	logger.Info("round is out", "round", published.Number, "outcome", published.Outcome.String(),
 		"participants", published.Participants, "posts", len(published.Posts), "unrecovered", published.Unrecovered,
 		"convicted", len(published.Convicted), slog.Group("took", stages...))
 }

@@ -1,0 +1,80 @@
+package factored
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A requester is one peer, as it asks for this server's product shares. What it has had before takes
+// half of the time at most: the server rests for as long as making and sending that took.
+type requester struct {
+	turn      task.Semaphore     // one request at a time, so hanging up and asking again starts no second making
+	supersede context.CancelFunc // ends the newest request
+	sent      map[int]int        // by reveal: how many bytes the peer has been sent at least once
+	restUntil time.Time
+}
+
+// ServeProducts is the only way that a product share leaves the server.
+func (f *factoredTable) ServeProducts(ctx context.Context, to int, m *wire.WantProducts, conn round.Replier) error {
+	r, peer := f.r, &f.requesters[to-1]
+	if peer.supersede != nil {
+		peer.supersede()
+	} else {
+		peer.sent = map[int]int{}
+	}
+	request, cancel := context.WithCancel(r.Unended)
+	defer cancel()
+	peer.supersede = cancel
+	replied := false
+	defer func() { replied = true }()
+	r.Go(func() {
+		if r.Wait(ctx, request.Done(), task.Forever); !replied {
+			cancel()
+			r.Unlocked(func() { conn.Close() }) // a Send on a dead link would hold up the newer request
+		}
+	})
+	if !r.Acquire(request, &peer.turn) {
+		return nil
+	}
+	defer peer.turn.Release()
+	for i, offset := uint32(0), int(m.Offset); i < m.Count; i, offset = i+1, 0 {
+		n := int(m.First + i)
+		if r.Await(request, func() bool { return f.reveals != nil && f.reveals.released && n < len(f.reveals.all) }) != nil {
+			return nil
+		}
+		if err := f.reveals.serve(request, peer, n, offset, conn); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// serve sends a peer this server's product share of reveal n, from an offset on.
+func (s *reveals) serve(ctx context.Context, peer *requester, n, offset int, conn wire.Sender) error {
+	r := s.r
+	if rest := peer.restUntil.Sub(r.Now()); rest > 0 && !r.Sleep(ctx, rest) {
+		return ctx.Err()
+	}
+	mine, repeated := s.productShare(s.all[n])
+	if offset < peer.sent[n] {
+		repeated += round.Tick // or a short share could be had a hundred times a second
+	}
+	defer func() { peer.restUntil = r.Now().Add(repeated) }()
+	for offset < len(mine) && ctx.Err() == nil {
+		chunk, began := mine[offset:min(offset+s.kind.Chunk, len(mine))], r.Now()
+		err := r.Send(conn, &wire.Product{Reveal: uint32(n), Offset: uint32(offset), Bytes: chunk})
+		if err != nil {
+			return err
+		}
+		if offset < peer.sent[n] {
+			repeated += r.Since(began)
+		}
+		offset += len(chunk)
+		peer.sent[n] = max(peer.sent[n], offset)
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,107 @@
+package factored
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/factored/tally"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// Audit opens only masked values, so a round that is given up has shown nothing of its posts.
+// The sum is the audit's coin: it gives the shifts, and five shares of it may never exist again.
+func (f *factoredTable) Audit(ctx context.Context) (v record.Verdict, sum []byte, err error) {
+	r, clients := f.r, f.clients()
+	v = record.Verdict{Outcome: record.TooFew, Participants: len(clients)}
+	if len(clients) == 0 || !r.EnoughContributions() {
+		return v, nil, nil
+	}
+	closed, err := f.awaitClosed(ctx)
+	if err != nil {
+		return v, nil, err
+	}
+	coin, audit, convicted, err := f.convict(ctx, closed)
+	if err != nil {
+		return v, nil, err
+	}
+	for _, index := range convicted {
+		v.Convicted = append(v.Convicted, clients[index])
+	}
+	slices.Sort(v.Convicted)
+	v.Participants -= len(convicted)
+	if v.Participants < max(r.Federation.MinCrowd, 1) {
+		return v, nil, nil // in a small crowd even the count would say too much
+	}
+	v.Outcome, v.Sum = record.Published, closed.HashSum(coin)
+	f.beginReveals(v, audit, convicted) // the sheet's hash need not wait for the verdict, because it shows nothing
+	return v, coin, r.SecureAdmissions()
+}
+
+// convict opens the audit's three steps, and returns the indices of the clients that fail the audit.
+func (f *factoredTable) convict(
+	ctx context.Context, closed *tally.Round,
+) (coin []byte, audit *tally.Audit, indices []int, err error) {
+	if coin, err = f.open(ctx, StepCoin, closed.Coin); err != nil {
+		return nil, nil, nil, err
+	}
+	var tests func([]byte) []byte
+	claims, err := f.open(ctx, StepClaims, func() (mine []byte) {
+		audit = closed.Audit(tally.Coin(coin))
+		mine, tests = audit.Claims()
+		return mine
+	})
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	opened, err := f.open(ctx, StepTests, func() []byte { return tests(claims) })
+	return coin, audit, tally.Convicted(opened), err
+}
+
+// open releases the share that work returns, and returns the secrets once five shares agree.
+func (f *factoredTable) open(ctx context.Context, step int, work func() []byte) (secrets []byte, err error) {
+	var mine []byte
+	f.r.Unlocked(func() { mine = work() })
+	err = f.r.OpenShares(ctx, step, mine, opener(len(mine), &secrets))
+	return secrets, err
+}
+
+func (f *factoredTable) Adopt(v record.Verdict, sum []byte) bool {
+	if len(sum) != tally.CoinSize || f.tallyRound().HashSum(sum) != v.Sum {
+		return false
+	}
+	f.coin = tally.Coin(sum)
+	return true
+}
+
+// revealsOf returns the reveals of a decided round.
+func (f *factoredTable) revealsOf(ctx context.Context, v record.Verdict) (*reveals, error) {
+	if f.reveals != nil && f.reveals.verdict.Sum == v.Sum && slices.Equal(f.reveals.verdict.Convicted, v.Convicted) {
+		return f.reveals, nil
+	}
+	// This server has not finished the audit since it last started.
+	closed, err := f.awaitClosed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var convicted []int
+	for index, client := range f.clients() {
+		if _, found := slices.BinarySearch(v.Convicted, client); found {
+			convicted = append(convicted, index)
+		}
+	}
+	var audit *tally.Audit
+	coin := f.coin
+	f.r.Unlocked(func() { audit = closed.Audit(coin) })
+	f.beginReveals(v, audit, convicted)
+	return f.reveals, nil
+}
+
+// beginReveals begins work on the sheet of a verdict. No share leaves until [reveals.release].
+func (f *factoredTable) beginReveals(v record.Verdict, audit *tally.Audit, convicted []int) {
+	if f.reveals != nil {
+		f.reveals.stop()
+	}
+	var crowd *tally.Crowd
+	f.r.Unlocked(func() { crowd = audit.Crowd(convicted) })
+	f.reveals = newReveals(f.r, f.kind, v, crowd)
+}
