@@ -94,7 +94,9 @@ func (s *reveals) advance(v *revealState, c *checkState) bool {
 	}
 	var mine []byte
 	var err error
-	if state := *c; s.compute(func() { mine, err = state.share(v.Reveal) }) && err == nil {
+	state := *c
+	made := s.compute(func() { mine, err = state.share(v.Reveal) }) && err == nil
+	if made && s.shouldRelease(v, c, step) { // the last product shares may have come meanwhile
 		c.size, c.opened[PartBlinded] = len(mine), nil
 		r.ReleaseShare(step, mine)
 	}

@@ -39,7 +39,8 @@ func (f *factoredTable) Texts(_ context.Context, result *record.Record) error {
 	var basis ledger.Basis
 	r.Unlocked(func() {
 		var peeled bool
-		if result.Posts, result.Count, peeled = s.crowd.Read(sheet); !peeled {
+		result.Posts, result.Count, peeled = s.crowd.Read(sheet)
+		if most := f.kind.WidenAbove; !peeled || most > 0 && result.Count > most {
 			w = s.crowd.Widen(sheet)
 			basis = ledger.Basis{Sheets: w.G(), Sheet: sha256.Sum256(sheet)}
 		}
@@ -125,7 +126,12 @@ func (g *widening) load(i int) (public []byte, err error) {
 			r.Monitor.Damaged(r.Number, "the file "+sliceFile(i)+" is not what was written")
 			last := g.s.all[len(g.s.all)-1]
 			last.lost++
-			r.Spawn(func() { g.reveal(i); last.lost--; r.Changed.Broadcast() })
+			r.Spawn(func() {
+				g.reveal(i)
+				g.s.all[1+i].gathering = nil
+				last.lost--
+				r.Changed.Broadcast()
+			})
 		}
 	})
 	return public, err

@@ -15,8 +15,8 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// patience is how long a server that holds five product shares waits for the other two, before it
-// begins a check. With all seven it seldom needs one.
+// patience is how long a server that holds five product shares, its own among them, waits for the
+// other two before it begins a check. With all seven it seldom needs one.
 const patience = 250 * time.Millisecond
 
 // reveals is one server's part in all the reveals of a round: the sheet, any slices, and the wider
@@ -52,12 +52,12 @@ type revealState struct {
 
 // A gathering is the evidence on which a reveal is accepted. Nothing in it is ever replaced.
 type gathering struct {
-	shares   share.Shares // complete: the first from each server
-	partial  share.Shares
-	held     int  // how many are complete
-	waited   bool // for [patience], since the fifth
-	tried    int  // how much evidence there was at the last attempt that failed
-	accepted []byte
+	shares          share.Shares // complete: the first from each server
+	partial         share.Shares
+	held            int  // how many are complete
+	waiting, waited bool // for [patience]
+	tried           int  // how much evidence there was at the last attempt that failed
+	accepted        []byte
 }
 
 func newReveals(r *round.Round, kind Kind, v record.Verdict, crowd *tally.Crowd) *reveals {
@@ -154,7 +154,8 @@ func (s *reveals) gather(v *revealState) {
 // hold adds a server's complete product share to the evidence.
 func (s *reveals) hold(g *gathering, server int, productShare []byte) {
 	g.shares[server-1], g.partial[server-1] = productShare, nil
-	if g.held++; g.held == federation.Quorum {
+	if g.held++; g.held >= federation.Quorum && g.shares[s.r.Self-1] != nil && !g.waiting {
+		g.waiting = true
 		s.r.Go(func() {
 			g.waited = s.r.Sleep(s.ctx, patience)
 			s.r.Changed.Broadcast()

@@ -67,14 +67,14 @@ func (s *reveals) serve(ctx context.Context, peer *requester, n, offset int, con
 	for offset < len(mine) && ctx.Err() == nil {
 		chunk, began := mine[offset:min(offset+s.kind.Chunk, len(mine))], r.Now()
 		err := r.Send(conn, &wire.Product{Reveal: uint32(n), Offset: uint32(offset), Bytes: chunk})
-		if err != nil {
-			return err
-		}
 		if offset < peer.sent[n] {
 			repeated += r.Since(began)
 		}
 		offset += len(chunk)
 		peer.sent[n] = max(peer.sent[n], offset)
+		if err != nil {
+			return err
+		}
 	}
 	return ctx.Err()
 }

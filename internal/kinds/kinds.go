@@ -14,7 +14,7 @@ import (
 func For(fed *federation.Federation, uplinkMbit int) round.Kind {
 	switch fed.Tables {
 	case federation.Factored:
-		return factored.Kind{}
+		return factored.Standard
 	case federation.Whole:
 		return whole.New(fed, uplinkMbit)
 	}

@@ -124,7 +124,7 @@ func (r *Round) contribute() {
 			sub, _ = sender.Build(r.Number, me, zeroClaim(r.layout.Claim), r.Terms.SealingKeys, nil)
 		})
 		sender.Dealer.Erase()
-		if r.write(file, append(slices.Concat(sub.Packets[:]...), sub.Header.Bytes()...)) != nil {
+		if r.Write(file, append(slices.Concat(sub.Packets[:]...), sub.Header.Bytes()...)) != nil {
 			return
 		}
 	}

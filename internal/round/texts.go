@@ -71,7 +71,7 @@ func (r *Round) fetchRecord(ctx context.Context) {
 	}
 	hash := r.RecordHash
 	request := &wire.WantRecord{Round: r.Number}
-	encoded := r.fetch(ctx, RecordFile, request, record.MaxRound, LieRound, func(b []byte) (matches bool) {
+	encoded := r.fetch(ctx, RecordFile, request, record.MaxSize(r.Verdict.Participants), LieRound, func(b []byte) (matches bool) {
 		r.Unlocked(func() { matches = sha256.Sum256(b) == hash })
 		return matches
 	})

@@ -84,7 +84,7 @@ type Status struct {
 
 	Enrolled        int                     `json:"enrolled"`               // members that have a number
 	Expired         int                     `json:"away"`                   // members whose number has expired
-	MaxEnrolled     int                     `json:"max_enrolled,omitempty"` // that the widest table has room for, if tables are factored
+	MaxEnrolled     int                     `json:"max_enrolled,omitempty"` // that can have a number
 	Newsrooms       []Newsroom              `json:"newsrooms"`
 	NewsroomMotions []ledger.NewsroomMotion `json:"motions"`
 	Removals        []ledger.Removal        `json:"removals,omitempty"` // pending, with some votes
