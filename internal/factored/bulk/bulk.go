@@ -1,5 +1,5 @@
 // Package bulk is the arithmetic of package gf on long lists of bytes. It is
-// where a server spends its time.
+// where a server spends its time. journal/narrow-kernels.md has each function's limit and speed.
 //
 // It looks values up in tables, so it is for servers only. A process that can
 // watch a server's cache learns at most that server's shares.
@@ -13,14 +13,48 @@ import (
 	"github.com/lanternwall/lanternwall/internal/factored/gf"
 )
 
+// library does what this package has no assembly for. It uses NEON on arm64.
 var library reedsolomon.LowLevel
+
+// fit panics unless a function's arguments fit each other. The assembly checks no bounds.
+func fit(ok bool) {
+	if !ok {
+		panic("bulk: lengths that do not fit each other")
+	}
+}
 
 // AddScaled adds c·src to dst. They have the same length.
 func AddScaled(dst, src []byte, c byte) {
-	if len(dst) != len(src) {
-		panic("bulk: lists of different lengths")
+	fit(len(dst) == len(src))
+	AddWeighted(dst, [][]byte{src}, []byte{c})
+}
+
+// AddWeighted adds Σ weights[i]·lists[i] to dst. No list is shorter than dst, or overlaps it.
+func AddWeighted(dst []byte, lists [][]byte, weights []byte) {
+	fit(len(lists) == len(weights))
+	for _, list := range lists {
+		fit(len(list) >= len(dst))
 	}
-	library.GalMulSliceXor(c, src, dst)
+	if addWeightedSIMD(dst, lists, weights) {
+		return
+	}
+	for i, list := range lists {
+		library.GalMulSliceXor(weights[i], list[:len(dst)], dst)
+	}
+}
+
+// AddStreams adds each key's stream to plane b, for each bit b that is set in the key's nibble.
+// The planes have one length.
+func AddStreams(planes *[4][]byte, keys *[15][32]byte, nibbles *[15]byte) {
+	for i, nibble := range nibbles {
+		chosen := make([][]byte, 0, len(planes))
+		for b, plane := range planes {
+			if nibble>>b&1 == 1 {
+				chosen = append(chosen, plane)
+			}
+		}
+		gf.AddStreamToEach(chosen, &keys[i])
+	}
 }
 
 // bitsToBytes has, for each byte, its eight bits as eight bytes.
@@ -33,24 +67,57 @@ var bitsToBytes = func() (spread [256]uint64) {
 	return spread
 }()
 
-// AddBits adds c to byte i of dst wherever bit i of bits is set. The lowest bit of
-// a byte comes first.
-func AddBits(dst, bits []byte, c byte) {
-	if len(dst) != 8*len(bits) {
-		panic("bulk: not one bit for each byte")
+// Spread adds weights[b] to byte p of dst wherever bit p of planes[b] is set. The lowest bit of a
+// byte comes first. Dst has a byte for each bit of a plane.
+func Spread(dst []byte, planes *[4][]byte, weights [4]byte) {
+	for _, plane := range planes {
+		fit(len(dst) == 8*len(plane))
 	}
-	for i := addBitsSIMD(dst, bits, c); i < len(bits); i++ {
-		eight := dst[8*i : 8*i+8]
-		binary.LittleEndian.PutUint64(eight, binary.LittleEndian.Uint64(eight)^bitsToBytes[bits[i]]*uint64(c))
+	for i := spreadSIMD(dst, planes, &weights); i < len(dst)/8; i++ {
+		sum := binary.LittleEndian.Uint64(dst[8*i:])
+		for b, plane := range planes {
+			sum ^= bitsToBytes[plane[i]] * uint64(weights[b])
+		}
+		binary.LittleEndian.PutUint64(dst[8*i:], sum)
+	}
+}
+
+// shifted has, for each by below 8, each byte with its bit p moved to p XOR by.
+var shifted = func() (shifted [8][256]byte) {
+	for by := range shifted {
+		for b := range shifted[by] {
+			for p := range 8 {
+				shifted[by][b] |= byte(b) >> p & 1 << (p ^ by)
+			}
+		}
+	}
+	return shifted
+}()
+
+// ShiftBits sets bit p XOR by of dst to bit p of src. They do not overlap. Both have the same
+// number of bits, a power of two that is greater than by.
+func ShiftBits(dst, src []byte, by int) {
+	fit(len(dst) == len(src) && len(dst)&(len(dst)-1) == 0 && uint(by) < uint(8*len(dst)))
+	if shiftBitsSIMD(dst, src, by) {
+		return
+	}
+	for i, b := range src {
+		dst[i^by>>3] = shifted[by&7][b]
 	}
 }
 
 // Dot returns Σ elements[i]·bytes[i].
-func Dot(elements []gf.Element, bytes []byte) (sum gf.Element) {
-	if len(elements) != len(bytes) {
-		panic("bulk: lists of different lengths")
+func Dot(elements []gf.Element, bytes []byte) gf.Element {
+	fit(len(elements) == len(bytes))
+	done, sum := dotSIMD(elements, bytes)
+	if done < len(bytes) {
+		sum ^= dotPlain(elements[done:], bytes[done:])
 	}
-	// Add up the elements that meet the same byte, and multiply only those sums.
+	return sum
+}
+
+// dotPlain adds up the elements that meet the same byte, and multiplies only those sums.
+func dotPlain(elements []gf.Element, bytes []byte) (sum gf.Element) {
 	var sums [256]gf.Element
 	for i, b := range bytes {
 		sums[b] ^= elements[i]
@@ -66,26 +133,27 @@ func Dot(elements []gf.Element, bytes []byte) (sum gf.Element) {
 	return sum
 }
 
-// AddProducts adds n outer products to a table. Left is n lists of a byte for each
-// of the table's rows, and right is n lists of a byte for each of its columns. The
-// table is stored row by row.
-func AddProducts(table, left, right []byte, n int) {
-	rows, columns := len(left)/n, len(right)/n
-	if len(left) != n*rows || len(right) != n*columns || len(table) != rows*columns {
-		panic("bulk: factors that do not fit the table")
-	}
-	if addProductsSIMD(table, left, right, n) {
+// AddNibbleProducts adds n outer products to a table, which is stored row by row. N is even.
+// Left is n lists of a byte for each row. Right is n/2 lists of a byte for each column: the low
+// nibbles of list i are the factors of product 2i, and the high ones those of product 2i+1.
+// [gf.FromNibble] says what a nibble stands for.
+//
+// It is fastest for 256 products or more, a multiple of 8 rows and a multiple of 128 columns.
+func AddNibbleProducts(table, left, right []byte, n int) {
+	fit(n > 0 && n%2 == 0)
+	rows, columns := len(left)/n, len(right)/(n/2)
+	fit(len(left) == n*rows && len(right) == n/2*columns && len(table) == rows*columns)
+	if addNibbleProductsSIMD(table, left, right, rows, columns, n) {
 		return
 	}
-	for from := 0; from < columns; from += tile {
-		to := min(from+tile, columns)
-		for row := range rows {
-			for i := range n {
-				AddScaled(table[row*columns:][from:to], right[i*columns:][from:to], left[i*rows+row])
-			}
+	factors := make([]byte, columns)
+	defer clear(factors)
+	for i := range n {
+		for column, b := range right[i/2*columns:][:columns] {
+			factors[column] = gf.FromNibble(b >> (i % 2 * 4))
+		}
+		for row, c := range left[i*rows:][:rows] {
+			library.GalMulSliceXor(c, factors, table[row*columns:][:columns])
 		}
 	}
 }
-
-// tile is how many columns are worked on at a time: few enough to stay in cache.
-const tile = 4096

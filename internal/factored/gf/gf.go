@@ -27,6 +27,10 @@ func Inv(a byte) byte {
 	return inverse
 }
 
+// FromNibble returns the byte that the low four bits of n stand for: Σ bit_b(n)·ωᵇ, where
+// ω = x¹⁷. These sixteen bytes are the subfield GF(2⁴).
+func FromNibble(n byte) byte { return -(n&1)&0x01 ^ -(n>>1&1)&0x98 ^ -(n>>2&1)&0x4e ^ -(n>>3&1)&0x0a }
+
 // double multiplies each of the eight bytes by x.
 func (a Element) double() Element {
 	const top = 0x8080808080808080
@@ -44,8 +48,16 @@ func (a Element) Scale(c byte) (product Element) {
 
 // Mul returns the product of two elements.
 func (a Element) Mul(b Element) Element {
-	// The product has degree 14 in Y. Bit i of b's byte k adds a·xⁱ·Yᵏ to it.
-	var low, high Element
+	low, high := convolve(a, b)
+	// Y⁸ = Y³ + Y + 9. High has degree 6, so only Y³·high passes Y⁷, by two
+	// bytes, and those need no further reduction.
+	high ^= high >> 40
+	return low ^ high<<24 ^ high<<8 ^ high.double().double().double() ^ high
+}
+
+// convolvePlain returns the product of two polynomials in Y, which has degree 14, as two halves.
+func convolvePlain(a, b Element) (low, high Element) {
+	// Bit i of b's byte k adds a·xⁱ·Yᵏ.
 	for range 8 {
 		a0, a1, a2, a3 := a&-(b&1), a&-(b>>8&1), a&-(b>>16&1), a&-(b>>24&1)
 		a4, a5, a6, a7 := a&-(b>>32&1), a&-(b>>40&1), a&-(b>>48&1), a&-(b>>56&1)
@@ -53,10 +65,7 @@ func (a Element) Mul(b Element) Element {
 		high ^= a1>>56 ^ a2>>48 ^ a3>>40 ^ a4>>32 ^ a5>>24 ^ a6>>16 ^ a7>>8
 		a, b = a.double(), b>>1
 	}
-	// Y⁸ = Y³ + Y + 9. High has degree 6, so only Y³·high passes Y⁷, by two
-	// bytes, and those need no further reduction.
-	high ^= high >> 40
-	return low ^ high<<24 ^ high<<8 ^ high.double().double().double() ^ high
+	return low, high
 }
 
 // Square returns a². Squaring is linear over bits: (a + b)² = a² + b².

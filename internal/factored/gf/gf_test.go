@@ -52,6 +52,40 @@ func TestEveryByte(t *testing.T) {
 	}
 }
 
+func TestNibblesAreASubfield(t *testing.T) {
+	omega := byte(1)
+	for range 17 {
+		omega = slowMul(omega, 2)
+	}
+	for n := range byte(16) {
+		var want byte
+		for bit := 3; bit >= 0; bit-- {
+			want = slowMul(want, omega) ^ n>>bit&1
+		}
+		power := want
+		for range 4 {
+			power = slowMul(power, power)
+		}
+		if FromNibble(n) != want || FromNibble(n|0xf0) != want || power != want {
+			t.Fatalf("nibble %d stands for %#x", n, FromNibble(n))
+		}
+	}
+}
+
+func checkProduct(t *testing.T, a, b Element) {
+	want, wantScaled := slowElementMul(a, b), slowElementMul(a, b&255)
+	for path := range paths() {
+		if a.Mul(b) != want || a.Scale(byte(b)) != wantScaled {
+			t.Fatalf("%s: %#x·%#x is wrong", path, a, b)
+		}
+	}
+}
+
+func FuzzMul(f *testing.F) {
+	f.Add(^uint64(0), uint64(0x123456789abcdef1))
+	f.Fuzz(func(t *testing.T, a, b uint64) { checkProduct(t, Element(a), Element(b)) })
+}
+
 func TestElementsAgainstTheSlowReference(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	elements := []Element{0, 1, 255, 256, 1 << 63, 0xff << 56, ^Element(0)}
@@ -60,9 +94,7 @@ func TestElementsAgainstTheSlowReference(t *testing.T) {
 	}
 	for _, a := range elements {
 		for _, b := range elements {
-			if a.Mul(b) != slowElementMul(a, b) || a.Scale(byte(b)) != slowElementMul(a, b&255) {
-				t.Fatalf("%#x·%#x is wrong", a, b)
-			}
+			checkProduct(t, a, b)
 		}
 		if a != 0 && a.Mul(a.Inv()) != 1 {
 			t.Fatalf("%#x has the wrong inverse", a)
@@ -92,7 +124,11 @@ func TestStream(t *testing.T) {
 }
 
 func BenchmarkMul(b *testing.B) {
-	for w := Element(0x123456789abcdef1); b.Loop(); {
-		w = w.Mul(w)
+	for path := range paths() {
+		b.Run(path, func(b *testing.B) {
+			for w := Element(0x123456789abcdef1); b.Loop(); {
+				w = w.Mul(w)
+			}
+		})
 	}
 }

@@ -2,126 +2,149 @@
 
 #include "textflag.h"
 
-// A register is four AES blocks, and a chunk four registers. The
-// fifteen round keys are in Z16 to Z30, four copies each.
+// AES-256 in counter mode, eight registers at a time. The stack frame has the fifteen round keys,
+// and then room for one register.
+#define KEY(i) (16*i)(SP)
+#define SPARE  256(SP)
+#define ERASE(offset) VMOVDQU Y0, (offset)(SP); VMOVDQU Y0, (offset+32)(SP)
 
-#define COUNTERS Z8
-#define FOUR     Z9
-#define REVERSE  Z10
-
-// The first four counters and their step, little-endian, and the shuffle that
-// makes them big-endian.
-DATA first<>+16(SB)/8, $1
-DATA first<>+32(SB)/8, $2
-DATA first<>+48(SB)/8, $3
-GLOBL first<>(SB), RODATA|NOPTR, $64
-DATA four<>+0(SB)/8, $4
-GLOBL four<>(SB), RODATA|NOPTR, $16
+// The numbers 0 to 4 as little-endian blocks, and the shuffle that makes a block big-endian.
+DATA count<>+16(SB)/8, $1
+DATA count<>+32(SB)/8, $2
+DATA count<>+48(SB)/8, $3
+DATA count<>+64(SB)/8, $4
+GLOBL count<>(SB), RODATA|NOPTR, $80
 DATA reverse<>+0(SB)/8, $0x08090a0b0c0d0e0f
 DATA reverse<>+8(SB)/8, $0x0001020304050607
 GLOBL reverse<>(SB), RODATA|NOPTR, $16
 
-#define SPLAT(value, z) \
-	MOVL $value, AX \
-	VPBROADCASTD AX, z
+// Shuffles that copy a block's last column to all four, rotated or straight, and the first round constant.
+DATA schedule<>+0(SB)/4, $0x0c0f0e0d
+DATA schedule<>+4(SB)/4, $0x0f0e0d0c
+DATA schedule<>+8(SB)/4, $1
+GLOBL schedule<>(SB), RODATA|NOPTR, $12
 
-// ROUNDKEY derives a round key from the two before it (FIPS 197, section 5.2).
-// The shuffle copies the last column of b, rotated or not, to all four. ShiftRows
-// then changes nothing, so VAESENCLAST is SubWord and the round constant. The
-// shifts xor each column of a into all later ones.
-#define ROUNDKEY(a, b, shuffle, constant, out) \
-	SPLAT(shuffle, Z0) \
-	SPLAT(constant, Z1) \
-	VPSHUFB Z0, b, Z0 \
-	VAESENCLAST Z1, Z0, Z0 \
-	VPSLLDQ $4, a, Z1 \
-	VPXORQ a, Z1, Z1 \
-	VPSLLDQ $8, Z1, Z2 \
-	VPXORQ Z2, Z1, Z1 \
-	VPXORQ Z1, Z0, out
+// NEXTKEY turns round key i−2, in a, into round key i, given key i−1 in b (FIPS 197, section 5.2).
+// After the shuffle ShiftRows changes nothing, so VAESENCLAST is SubWord and the round constant.
+// The shifts xor each column of a into all later ones.
+#define NEXTKEY(i, a, b, shuffle, constant) \
+	VPSHUFB shuffle, b, X3 \
+	VAESENCLAST constant, X3, X3 \
+	VPSLLDQ $4, a, X4 \
+	VPXOR X4, a, a \
+	VPSLLDQ $8, a, X4 \
+	VPXOR X4, a, a \
+	VPXOR X3, a, a \
+	VMOVDQU a, KEY(i)
 
-#define ROTATED  0x0c0f0e0d
-#define STRAIGHT 0x0f0e0d0c
+#define EVEN(i) NEXTKEY(i, X1, X2, X5, X7); VPADDD X7, X7, X7
+#define ODD(i)  NEXTKEY(i, X2, X1, X6, X8)
 
-// COUNT sets z to the next four counter blocks.
-#define COUNT(z) \
-	VPSHUFB REVERSE, COUNTERS, z \
-	VPADDQ FOUR, COUNTERS, COUNTERS
+#define KEYSCHEDULE \
+	VMOVDQU (SI), X1 \
+	VMOVDQU 16(SI), X2 \
+	VMOVDQU X1, KEY(0) \
+	VMOVDQU X2, KEY(1) \
+	VPBROADCASTD schedule<>+0(SB), X5 \
+	VPBROADCASTD schedule<>+4(SB), X6 \
+	VPBROADCASTD schedule<>+8(SB), X7 \
+	VPXOR X8, X8, X8 \
+	EVEN(2); ODD(3); EVEN(4); ODD(5); EVEN(6); ODD(7); EVEN(8); ODD(9); EVEN(10); ODD(11); EVEN(12); ODD(13); EVEN(14)
 
-#define ROUND(op, key) \
-	op key, Z0, Z0 \
-	op key, Z1, Z1 \
-	op key, Z2, Z2 \
-	op key, Z3, Z3
+#define EACH(m)     m(V0); m(V1); m(V2); m(V3); m(V4); m(V5); m(V6); m(V7)
+#define COUNT(v)    VPSHUFB V11, V9, v; VPADDQ V10, V9, V9
+#define ROUND(i, m) SPREAD KEY(i), V8; EACH(m)
+#define WHITEN(v)   XOR V8, v, v
+#define ENCRYPT(v)  VAESENC V8, v, v
+#define FINISH(v)   VAESENCLAST V8, v, v
 
-#define ADD(z, offset) \
-	VPXORQ (offset)(DI), z, z \
-	VMOVDQU64 z, (offset)(DI)
+// ADD adds one register of the stream at DI, unless the CX bytes left are fewer.
+#define ADD(v) \
+	MOVE v, V8 \
+	CMPQ CX, $SIZE \
+	JB rest \
+	XOR (DI), v, V8 \
+	MOVE V8, (DI) \
+	ADDQ $SIZE, DI \
+	SUBQ $SIZE, CX
 
-// func addStreamVAES(chunks []byte, last *[256]byte, key *[32]byte)
-TEXT ·addStreamVAES(SB), NOSPLIT, $0-40
-	MOVQ chunks_base+0(FP), DI
-	MOVQ chunks_len+8(FP), CX
-	MOVQ last+24(FP), BX
+#define SIZE 16
+#define SPREAD VMOVDQU
+#define XOR VPXOR
+#define MOVE VMOVDQU
+#define V0 X0
+#define V1 X1
+#define V2 X2
+#define V3 X3
+#define V4 X4
+#define V5 X5
+#define V6 X6
+#define V7 X7
+#define V8 X8
+#define V9 X9
+#define V10 X10
+#define V11 X11
+
+// func addBlocks128(lists [][]byte, n int, key *[32]byte, counter uint64)
+TEXT ·addBlocks128(SB), NOSPLIT, $320-48
+	MOVQ lists_base+0(FP), R8
+	MOVQ lists_len+8(FP), R9
+	MOVQ n+24(FP), R10
 	MOVQ key+32(FP), SI
+	VMOVQ counter+40(FP), X0
+#include "stream_amd64.h"
+	RET
 
-	VBROADCASTI32X4 (SI), Z16
-	VBROADCASTI32X4 16(SI), Z17
-	ROUNDKEY(Z16, Z17, ROTATED, 0x01, Z18)
-	ROUNDKEY(Z17, Z18, STRAIGHT, 0, Z19)
-	ROUNDKEY(Z18, Z19, ROTATED, 0x02, Z20)
-	ROUNDKEY(Z19, Z20, STRAIGHT, 0, Z21)
-	ROUNDKEY(Z20, Z21, ROTATED, 0x04, Z22)
-	ROUNDKEY(Z21, Z22, STRAIGHT, 0, Z23)
-	ROUNDKEY(Z22, Z23, ROTATED, 0x08, Z24)
-	ROUNDKEY(Z23, Z24, STRAIGHT, 0, Z25)
-	ROUNDKEY(Z24, Z25, ROTATED, 0x10, Z26)
-	ROUNDKEY(Z25, Z26, STRAIGHT, 0, Z27)
-	ROUNDKEY(Z26, Z27, ROTATED, 0x20, Z28)
-	ROUNDKEY(Z27, Z28, STRAIGHT, 0, Z29)
-	ROUNDKEY(Z28, Z29, ROTATED, 0x40, Z30)
+#define SIZE 32
+#define SPREAD VBROADCASTI128
+#define XOR VPXOR
+#define MOVE VMOVDQU
+#define V0 Y0
+#define V1 Y1
+#define V2 Y2
+#define V3 Y3
+#define V4 Y4
+#define V5 Y5
+#define V6 Y6
+#define V7 Y7
+#define V8 Y8
+#define V9 Y9
+#define V10 Y10
+#define V11 Y11
 
-	VMOVDQU64 first<>(SB), COUNTERS
-	VBROADCASTI32X4 four<>(SB), FOUR
-	VBROADCASTI32X4 reverse<>(SB), REVERSE
+// func addBlocks256(lists [][]byte, n int, key *[32]byte, counter uint64)
+TEXT ·addBlocks256(SB), NOSPLIT, $320-48
+	MOVQ lists_base+0(FP), R8
+	MOVQ lists_len+8(FP), R9
+	MOVQ n+24(FP), R10
+	MOVQ key+32(FP), SI
+	VMOVQ counter+40(FP), X0
+#include "stream_amd64.h"
+	RET
 
-loop:
-	// After the chunks, go round once more, on the last.
-	TESTQ CX, CX
-	CMOVQEQ BX, DI
-	COUNT(Z0)
-	COUNT(Z1)
-	COUNT(Z2)
-	COUNT(Z3)
-	ROUND(VPXORQ, Z16)
-	ROUND(VAESENC, Z17)
-	ROUND(VAESENC, Z18)
-	ROUND(VAESENC, Z19)
-	ROUND(VAESENC, Z20)
-	ROUND(VAESENC, Z21)
-	ROUND(VAESENC, Z22)
-	ROUND(VAESENC, Z23)
-	ROUND(VAESENC, Z24)
-	ROUND(VAESENC, Z25)
-	ROUND(VAESENC, Z26)
-	ROUND(VAESENC, Z27)
-	ROUND(VAESENC, Z28)
-	ROUND(VAESENC, Z29)
-	ROUND(VAESENCLAST, Z30)
-	ADD(Z0, 0)
-	ADD(Z1, 64)
-	ADD(Z2, 128)
-	ADD(Z3, 192)
-	ADDQ $256, DI
-	SUBQ $256, CX
-	JGE loop
+#define SIZE 64
+#define SPREAD VBROADCASTI32X4
+#define XOR VPXORQ
+#define MOVE VMOVDQU64
+#define V0 Z0
+#define V1 Z1
+#define V2 Z2
+#define V3 Z3
+#define V4 Z4
+#define V5 Z5
+#define V6 Z6
+#define V7 Z7
+#define V8 Z8
+#define V9 Z9
+#define V10 Z10
+#define V11 Z11
 
-	// Little else uses these registers, so the keys would stay there for long.
-#define ERASE(a, b, c) VPXORQ a, a, a; VPXORQ b, b, b; VPXORQ c, c, c
-	ERASE(Z16, Z17, Z18)
-	ERASE(Z19, Z20, Z21)
-	ERASE(Z22, Z23, Z24)
-	ERASE(Z25, Z26, Z27)
-	ERASE(Z28, Z29, Z30)
-	VZEROALL
+// func addBlocks512(lists [][]byte, n int, key *[32]byte, counter uint64)
+TEXT ·addBlocks512(SB), NOSPLIT, $320-48
+	MOVQ lists_base+0(FP), R8
+	MOVQ lists_len+8(FP), R9
+	MOVQ n+24(FP), R10
+	MOVQ key+32(FP), SI
+	VMOVQ counter+40(FP), X0
+#include "stream_amd64.h"
 	RET

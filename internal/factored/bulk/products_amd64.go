@@ -1,0 +1,117 @@
+//go:build !purego
+
+package bulk
+
+import (
+	"sync"
+
+	"github.com/lanternwall/lanternwall/internal/factored/gf"
+)
+
+// Outer products are a product of matrices, and are worked out like one. A panel of the right
+// factors stays in the first cache, while the left factors pass by in the order of their use. A few
+// rows of sums, as wide as the panel, stay in registers.
+const (
+	panelColumns = 128
+	panelLists   = 128 // 16 KiB in all
+	mostRows     = 192 // at a time
+)
+
+var (
+	lowMatrices    = forEachFactor(matrix, gf.FromNibble)
+	highMatrices   = forEachFactor(matrix, func(b byte) byte { return gf.FromNibble(b >> 4) })
+	nibbleShuffles = forEachFactor(shuffle, gf.FromNibble)
+)
+
+// A workspace holds copies of shares, and is erased after use.
+type workspace struct {
+	panel    [panelLists][panelColumns]byte
+	matrices [mostRows / 8 * panelLists][8]uint64 // of eight rows, for two products
+	offsets  [mostRows / 2 * panelLists][2]uint16 // of two rows' shuffles, for one product
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+func addNibbleProductsSIMD(table, left, right []byte, rows, columns, n int) (done bool) {
+	if !useAVX2 || rows%8 != 0 || columns%panelColumns != 0 {
+		return false
+	}
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	defer clear(w.panel[:])
+	add, most := (*workspace).addAVX2, panelLists
+	if useGFNI {
+		add, most = (*workspace).addGFNI, 2*panelLists
+	}
+	for row := 0; row < rows; row += mostRows {
+		part := table[row*columns : min(row+mostRows, rows)*columns]
+		for i := 0; i < n; i += most {
+			add(w, block{part, left[i*rows+row:], right[i/2*columns:], min(mostRows, rows-row), columns, min(most, n-i), rows})
+		}
+	}
+	return true
+}
+
+// A block is as much of the work as a workspace has room for.
+type block struct {
+	table, left, right []byte
+	rows, columns, n   int
+	stride             int // between lists of left
+}
+
+// addGFNI does two products with one instruction: a matrix multiplies each nibble of a byte by its
+// own factor, and adds the two.
+func (w *workspace) addGFNI(b block) {
+	pairs := b.n / 2
+	matrices := w.matrices[:b.rows/8*pairs]
+	defer clear(matrices)
+	for row := 0; row < b.rows; row += 8 {
+		for i := range pairs {
+			m, low, high := &matrices[row/8*pairs+i], b.left[2*i*b.stride+row:][:8], b.left[(2*i+1)*b.stride+row:][:8]
+			for k := range m {
+				m[k] = lowMatrices[low[k]] ^ highMatrices[high[k]]
+			}
+		}
+	}
+	for column := 0; column < b.columns; column += panelColumns {
+		for i := range pairs {
+			w.panel[i] = [panelColumns]byte(b.right[i*b.columns+column:])
+		}
+		for row := 0; row < b.rows; row += 8 {
+			addTileGFNI(&b.table[row*b.columns+column], b.columns, &w.panel[0], &matrices[row/8*pairs], pairs)
+		}
+	}
+}
+
+// addAVX2 looks each product up with a shuffle, so its panel has a byte for each nibble.
+func (w *workspace) addAVX2(b block) {
+	offsets := w.offsets[:b.rows/2*b.n]
+	defer clear(offsets)
+	for row := 0; row < b.rows; row += 2 {
+		for i := range b.n {
+			two := b.left[i*b.stride+row:][:2]
+			offsets[row/2*b.n+i] = [2]uint16{16 * uint16(two[0]), 16 * uint16(two[1])}
+		}
+	}
+	for column := 0; column < b.columns; column += panelColumns {
+		splitAVX2(&w.panel[0], &b.right[column], b.columns, b.n/2)
+		for row := 0; row < b.rows; row += 2 {
+			addTileAVX2(&b.table[row*b.columns+column], b.columns, &w.panel[0], &offsets[row/2*b.n], b.n/2)
+		}
+	}
+}
+
+// addTileGFNI adds some pairs of products, at least one, to eight rows of a table.
+//
+//go:noescape
+func addTileGFNI(table *byte, stride int, panel *[panelColumns]byte, matrices *[8]uint64, pairs int)
+
+// addTileAVX2 does the same for two rows.
+//
+//go:noescape
+func addTileAVX2(table *byte, stride int, panel *[panelColumns]byte, offsets *[2]uint16, pairs int)
+
+// splitAVX2 fills two lists of a panel from each list of right: low nibbles, and then high ones.
+//
+//go:noescape
+func splitAVX2(panel *[panelColumns]byte, right *byte, stride, pairs int)

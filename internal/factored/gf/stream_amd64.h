@@ -1,0 +1,88 @@
+// The body of addBlocks, for registers of any width. Whoever includes it has put lists in R8, their
+// number in R9, n in R10, the key in SI and the counter in X0, and has defined
+//
+//	SIZE       the bytes in a register
+//	V0 to V11  registers of that size
+//	SPREAD     the instruction that loads 16 bytes into each block of a register
+//	XOR, MOVE  those instructions, for that size
+
+	KEYSCHEDULE
+
+	// V9 has the next counters, little-endian, V10 their step, and V11 makes them big-endian.
+	VMOVDQU X0, SPARE
+	SPREAD SPARE, V9
+	VPADDQ count<>(SB), V9, V9
+	SPREAD count<>+SIZE(SB), V10
+	SPREAD reverse<>(SB), V11
+	XORL R11, R11 // bytes done
+
+eight:
+	CMPQ R11, R10
+	JGE erase
+	EACH(COUNT)
+	ROUND(0, WHITEN)
+	ROUND(1, ENCRYPT); ROUND(2, ENCRYPT); ROUND(3, ENCRYPT); ROUND(4, ENCRYPT); ROUND(5, ENCRYPT)
+	ROUND(6, ENCRYPT); ROUND(7, ENCRYPT); ROUND(8, ENCRYPT); ROUND(9, ENCRYPT); ROUND(10, ENCRYPT)
+	ROUND(11, ENCRYPT); ROUND(12, ENCRYPT); ROUND(13, ENCRYPT)
+	ROUND(14, FINISH)
+	MOVQ R8, BX
+	MOVQ R9, DX
+
+list:
+	DECQ DX
+	JS added
+	MOVQ (BX), DI
+	ADDQ $24, BX
+	ADDQ R11, DI
+	MOVQ R10, CX
+	SUBQ R11, CX
+	EACH(ADD)
+	JMP list
+
+added:
+	ADDQ $(8*SIZE), R11
+	JMP eight
+
+	// Less than a register is left, and V8 has its stream.
+rest:
+	MOVE V8, SPARE
+	LEAQ SPARE, SI
+
+words:
+	CMPQ CX, $8
+	JB bytes
+	MOVQ (SI), AX
+	XORQ AX, (DI)
+	ADDQ $8, SI
+	ADDQ $8, DI
+	SUBQ $8, CX
+	JMP words
+
+bytes:
+	DECQ CX
+	JS list
+	MOVB (SI)(CX*1), AX
+	XORB AX, (DI)(CX*1)
+	JMP bytes
+
+erase:
+	XORL AX, AX
+	VZEROALL
+	ERASE(0); ERASE(64); ERASE(128); ERASE(192); ERASE(256)
+
+#undef SIZE
+#undef SPREAD
+#undef XOR
+#undef MOVE
+#undef V0
+#undef V1
+#undef V2
+#undef V3
+#undef V4
+#undef V5
+#undef V6
+#undef V7
+#undef V8
+#undef V9
+#undef V10
+#undef V11
