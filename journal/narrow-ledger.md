@@ -30,7 +30,7 @@ The largest round grew from 24.5 to 86.5 MB. A client sets memory aside when a m
 
 | option | a liar can make a reader hold | cost |
 | --- | --- | --- |
-| raise the limits | 86.5 MB, at any time | none. Tried first for clients that do not read: a liar's waste would go from 15.5 to 18.5 MB, over what `TestHostileEntriesWasteFewBytes` allows |
+| raise the limits | 86.5 MB, at any time | none. Even for clients that do not read, by calculation, a liar's waste would go from 15.5 to 18.5 MB, over what `TestHostileEntriesWasteFewBytes` allows |
 | put the signatures first | as before | a second format for stored rounds |
 | **prove the size first, above 131,072 posts** | as before, or the size of a round that five have signed | one more request or message, for such rounds only. Chosen |
 

@@ -134,11 +134,13 @@ func TestTrapRetryDoesNotShowWhoHadTheRecord(t *testing.T) {
 			box.Add(1, "watched for", unguarded, written)
 			box.Take(anyRound(5, 0))
 			lost := &record.Record{Number: 5, Verdict: verdict}
+			evidence := byDigests(lost)
+			evidence.WholeTables = verdict.Unrecovered > 0 // with factored tables that post is kept
 			if prompt {
-				box.Settle(lost, byDigests(lost))
+				box.Settle(lost, evidence)
 			}
 			next := box.Take(anyRound(6, 0))
-			box.Settle(lost, byDigests(lost)) // it carries the terms of round 7
+			box.Settle(lost, evidence) // it carries the terms of round 7
 			if after := box.Take(anyRound(7, 0)); next.ID != 0 || after.ID == 0 {
 				t.Errorf("%v, record in time %v: sent in round 6 %v, in round 7 %v", verdict.Outcome, prompt, next.ID != 0, after.ID != 0)
 			}
