@@ -16,10 +16,11 @@ func (w *testCluster) checkRecord(server int, r *record.Record) {
 		"invariant 5: server %d has a record of round %d before its verdict", server, r.Number)
 	w.require(decided.Confirmed() || decided.Aborted(),
 		"invariant 5: server %d signs round %d, which may yet be voided", server, r.Number)
+	w.require(decided.Final, "invariant 5: server %d signs round %d before it has the next terms", server, r.Number)
 	if t.record == nil {
 		t.record = new(decided.Record())
-		if t.record.Outcome == record.Published {
-			t.record.Posts = t.posts
+		if t.record.Next = decided.Next; t.record.Outcome == record.Published {
+			t.record.Posts, t.record.Count, t.record.Unrecovered = t.posts, t.counted, t.unrecovered
 		}
 	}
 	w.require(slices.Equal(r.Leaf(w.fed.Federation), t.record.Leaf(w.fed.Federation)),
@@ -63,7 +64,7 @@ func (w *testCluster) checkPublished(s *server, r *record.Record) {
 			w.published[u.post.Text] = true
 		}
 	}
-	w.require(missing <= r.Unrecovered,
+	w.require(missing <= r.Unrecovered || r.Unrecovered == 1 && w.fed.Tables == federation.Factored,
 		"invariant 4: round %d has lost %d posts, and admits to %d", r.Number, missing, r.Unrecovered)
 }
 

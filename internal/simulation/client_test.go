@@ -9,7 +9,6 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/client/session"
-	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -26,6 +25,7 @@ type client struct {
 	node
 	hostile    bool
 	attackRate float64 // the chance that an attacker's submission is an attack
+	floods     bool    // as an attacker, it posts in every round, to overflow the sheet
 	postRate   float64 // the chance that it writes a post in a round
 
 	reads          bool
@@ -158,7 +158,7 @@ func (s spyEncoder) Fill(d *submission.Draft, post *record.Padded) {
 }
 
 func (s *clientRun) Build(round uint64, terms record.Terms, cutOff time.Time, number uint32) (*submission.Submission, error) {
-	w, table := s.w, encoder.For(s.w.fed.Federation, round, terms)
+	w, table := s.w, s.w.kind.encoder(round, terms)
 	if w.chance(s.postRate) {
 		text := fmt.Sprintf("from client %d, before round %d", number, round)
 		must.Get(0, s.outbox.Add(w.Uint64()|1, text, outbox.Guards{Crowd: outbox.AnyCrowd, NoWait: true}, cutOff.Add(-time.Second)))
@@ -195,8 +195,12 @@ func (s *clientRun) CopyFound() {
 
 func (s *clientRun) Settle(res session.Result) {
 	s.outbox.Count(res.Record.Number, res.Missed, period, s.time().Wall)
-	id, published, _ := s.outbox.Settle(res.Record, outbox.Evidence{Federation: s.w.fed.ID(), Included: res.Included, Digests: res.Digests})
-	if id != 0 && res.Record.Outcome == record.Voided {
+	id, published, _ := s.outbox.Settle(res.Record, outbox.Evidence{
+		Federation: s.w.fed.ID(), Included: res.Included, Digests: res.Digests, WholeTables: s.w.fed.Tables == federation.Whole,
+	})
+	// The liars may have read the text of a voided round, or in a stuck cell of a factored one.
+	stuck := !published && res.Record.Unrecovered > 0 && s.w.fed.Tables == federation.Factored
+	if id != 0 && (res.Record.Outcome == record.Voided || stuck) {
 		s.voided = append(s.voided, id)
 	}
 	s.w.checkSettled(s.client, res.Record, id != 0, published)
@@ -221,7 +225,7 @@ func (c *client) attack(round uint64, terms record.Terms, victims []int) {
 	malicious := w.chance(c.attackRate)
 	build := func() *upload {
 		u := &upload{client: c}
-		if w.chance(max(c.postRate, 0.5) * c.attackRate) {
+		if c.floods || w.chance(max(c.postRate, 0.5)*c.attackRate) {
 			u.post, u.counts = record.Post{Text: fmt.Sprint("spam ", w.Uint64()), Nonce: uint64(w.Uint32())}, true
 		}
 		draft := w.kind.forge(u, round, terms, malicious)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,6 +44,10 @@ func newDisk() *disk { return &disk{files: map[fileName][][]byte{}, keys: map[ui
 
 func (d *disk) backup() *disk {
 	return &disk{d.height, maps.Clone(d.files), maps.Clone(d.keys), slices.Clip(d.archive)}
+}
+
+func (d *disk) sliceFiles() []fileName {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(d.files)), func(f fileName) bool { return !strings.HasPrefix(f.name, "slice-") })
 }
 
 func (s *server) failing() bool { return s.w.now.Before(s.fullUntil) }
@@ -95,6 +100,9 @@ func (f fakeDisk) Append(ctx context.Context, round uint64, file string, records
 }
 
 func (f fakeDisk) Write(ctx context.Context, round uint64, file string, data []byte) error {
+	if strings.HasPrefix(file, "slice-") && f.chance(f.w.sliceRot) {
+		data, f.rotted = f.w.flipBit(data), true
+	}
 	return f.sync(ctx, 1, func(int) { f.put(fileName{round, file}, [][]byte{slices.Clone(data)}) })
 }
 

@@ -25,5 +25,6 @@
 //
 // The liars are in liar_test.go, one schedule's cluster is in cluster_test.go, and the checks in
 // check_*_test.go. What liars and checks need to know of a kind of table is in the file of that
-// name. In stuck_test.go scripts get a round stuck.
+// name, and for product shares in *_products_test.go. In stuck_test.go scripts get a round stuck, and in
+// widening_test.go they attack a widening.
 package simulation

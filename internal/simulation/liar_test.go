@@ -20,16 +20,20 @@ import (
 // corruptMessage returns what a liar sends one peer in place of a message.
 func (r *serverRun) corruptMessage(to *server, request, m wire.Message) []wire.Message {
 	w := r.w
-	if share, ok := m.(*wire.Share); ok {
+	attacked := m
+	switch share := m.(type) {
+	case *wire.Share:
 		if to == w.victim {
 			return []wire.Message{&wire.Share{Step: share.Step, Bytes: r.conspire(to, share.Bytes)}}
 		}
-		switch attacked := w.kind.attackShare(r, to, request.(*wire.Subscribe).Round, share); {
-		case attacked == nil:
-			return nil
-		case attacked != share:
-			return []wire.Message{attacked}
-		}
+		attacked = w.kind.attackShare(r, to, request.(*wire.Subscribe).Round, m)
+	case *wire.Product:
+		attacked = w.kind.attackShare(r, to, request.(*wire.WantProducts).Round, m)
+	}
+	if attacked == nil {
+		return nil
+	} else if attacked != m {
+		return []wire.Message{attacked}
 	}
 	switch {
 	case w.chance(w.honestRate):
@@ -53,6 +57,19 @@ func (r *serverRun) corruptMessage(to *server, request, m wire.Message) []wire.M
 			b = r.conspire(to, b)
 		}
 		m = &wire.Share{Step: original.Step, Bytes: b}
+	case *wire.Product:
+		p := *original
+		switch oneOf(w, "short", "reveal", "offset", "one bit", "one bit") {
+		case "short":
+			p.Bytes = p.Bytes[1:]
+		case "reveal":
+			p.Reveal = oneOf(w, p.Reveal+1, 1<<32-1)
+		case "offset":
+			p.Offset++
+		case "one bit":
+			p.Bytes = w.flipBit(p.Bytes)
+		}
+		m = &p
 	case *wire.BucketSignature:
 		m = &wire.BucketSignature{Bucket: original.Bucket, Signature: w.flipBit(original.Signature)}
 	case *wire.Witness:
@@ -94,7 +111,7 @@ func (r *serverRun) sendEarlyShares(conn *connEnd, round uint64) {
 	w := r.w
 	for step := range w.kind.steps() {
 		if !w.chance(w.honestRate) && (round+uint64(r.number))%3 == 0 && w.chance(0.5) {
-			conn.transmit(encode(&wire.Share{Step: uint8(step), Bytes: w.bytes(8)}))
+			conn.transmit(encode(&wire.Share{Step: uint32(step), Bytes: w.bytes(8)}))
 		}
 	}
 }
@@ -145,6 +162,7 @@ func (r *serverRun) probePeers() {
 		}
 		request := oneOf[wire.Message](w, everyone, everyone, &wire.WantSum{Round: n}, &wire.WantRecord{Round: n},
 			&wire.WantAudit{Round: n}, &wire.WantBucket{Round: n, Bucket: w.Uint32N(3)},
+			&wire.WantProducts{Round: n, First: w.Uint32N(4), Count: oneOf[uint32](w, 1, 1<<32-1), Offset: oneOf[uint32](w, 0, 7, 1<<32-1)},
 			&wire.Subscribe{Round: n + 2}, &wire.WantRounds{From: n}, &wire.Share{})
 		r.spawn(func() {
 			fakePeers{r}.Call(context.Background(), to.number, request, record.MaxRound, func(wire.Message) error { return nil })
@@ -209,7 +227,7 @@ func (r *serverRun) submitFalseStatements() {
 			r.submitUnchecked(ledger.GiveUp{Round: n})
 		case "opened":
 			r.submitUnchecked(ledger.Opened{Round: n, Hash: [32]byte{1}})
-		case "audited": // the true hash with factored tables, and perhaps before any audit
+		case "audited":
 			r.submitUnchecked(ledger.Audited{Round: n, Hash: sha256.Sum256(nil)})
 		case "void":
 			r.submitUnchecked(ledger.VoidVote{Round: n})

@@ -17,7 +17,6 @@ import (
 	"testing/cryptotest"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/factored/tally"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
@@ -31,30 +30,24 @@ var (
 // tables alternate, seed by seed.
 var (
 	tables       = []federation.Tables{federation.Whole, federation.Factored}
-	kindsOfTable = map[federation.Tables]func(*testCluster) kind{federation.Whole: newWholeTables, federation.Factored: newFactoredTables}
+	kindsOfTable = map[federation.Tables]func(w *testCluster, clients int) kind{federation.Whole: newWholeTables, federation.Factored: newFactoredTables}
 )
 
 // coverageGoals must each be reached in any long run, or the simulation has gone
 // blind to something. They are the starts of lines in a schedule's event log.
-var coverageGoals = []string{
+var coverageGoals = append(productGoals(),
 	"outcome published", "outcome too_few", "outcome overfull", "outcome gave_up", "outcome stalled", "stood still",
 	"opened groups", "opened singles", "opened texts", "convicted", "cancelled", "unrecovered", "retried", "receipt",
 	"gave up after the audit", "audited against votes to give up", "voided before its verdict", "took an audit",
 	"restarted at whole ciphertext", "chance below one", "wiped", "gone", "old disk", "all seven restarted", "erased a key",
 	"restarted at a write", "restarted at an entry", "restarted at whole claims", "restarted at whole tags", "restarted at whole texts",
-	"committed to a false product share", "committed last", "withheld a product share",
+	"committed last", "widened", "overflowed", "wiped in a widening", "helped three to the end of a widening", "resumed a share",
+	"ended before the round before", "found a slice damaged",
 	"voided", "confirmed against votes to void", "took a confirmed record",
 	"admitted beside absent servers", "took a snapshot", "took a sum", "took a record", "repaired", "fetched a bucket's sums",
 	"caught a false share", "caught a false verdict", "caught a false receipt", "caught a false cosignature",
 	"caught a false repair", "caught a false sum", "caught a false round", "caught a false request",
-}
-
-func init() {
-	// Servers must be restarted at every step of a reveal.
-	for _, step := range new(factoredTables).steps()[tally.Tags.ProductShareStep():] {
-		coverageGoals = append(coverageGoals, "restarted at factored "+step+":")
-	}
-}
+)
 
 // A result is one schedule, as a worker reports it.
 type result struct {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/factored/tally"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -134,7 +133,7 @@ func (w *testCluster) await(what string, done func() bool) {
 func (w *testCluster) awaitVerdictWithPosts() (number uint64) {
 	w.begin()
 	w.await("a round with posts is decided", func() bool {
-		i := slices.IndexFunc(w.rounds, func(r ledger.View) bool { return r.Verdict != nil && !r.Aborted() && r.Verdict.Count > 0 })
+		i := slices.IndexFunc(w.rounds, func(r ledger.View) bool { return r.Verdict != nil && !r.Aborted() && w.round(r.Number).counted > 0 })
 		number = uint64(i)
 		return i >= 0
 	})
@@ -144,7 +143,8 @@ func (w *testCluster) awaitVerdictWithPosts() (number uint64) {
 
 func (w *testCluster) opensTexts(m wire.Message) bool {
 	share, ok := m.(*wire.Share)
-	return ok && w.kind.opensTexts(int(share.Step))
+	_, product := m.(*wire.Product)
+	return product || ok && w.kind.opensTexts(int(share.Step))
 }
 
 func hasClientSeeds(m wire.Message) bool {
@@ -166,12 +166,8 @@ func hasClientSeeds(m wire.Message) bool {
 func (w *testCluster) commitFalseHashes() {
 	for _, liar := range w.servers[5:] {
 		liar.fault = lies
-		for round := range uint64(100) {
-			ruses := w.kind.(*factoredTables).attacks
-			ruses[reveal{liar.number, round, tally.Tags}] = &revealAttack{hash: "true"}
-			ruses[reveal{liar.number, round, tally.Texts}] = &revealAttack{hash: "rubbish"}
-		}
 	}
+	w.kind.(*factoredTables).liarsCommit = "rubbish"
 }
 
 func (w *testCluster) loseServer5AndRebuild6() {

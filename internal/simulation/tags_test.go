@@ -6,23 +6,26 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// awaitAudit starts the cluster, and returns the first round that is audited. The script must keep
+// awaitAudit starts the cluster, and returns the first round that can no longer be given up. That takes
+// five Audited with whole tables, and the verdict with factored ones. The script must keep
 // its tags from being opened.
 func (w *testCluster) awaitAudit() uint64 {
 	w.begin()
-	w.await("a round is audited", func() bool { return slices.ContainsFunc(w.rounds, ledger.View.Audited) })
-	return uint64(slices.IndexFunc(w.rounds, ledger.View.Audited))
+	audited := func(r ledger.View) bool { return w.round(r.Number).audited }
+	w.await("a round is audited", func() bool { return slices.ContainsFunc(w.rounds, audited) })
+	return uint64(slices.IndexFunc(w.rounds, audited))
 }
 
 func (w *testCluster) opensTags(m wire.Message) bool {
 	share, ok := m.(*wire.Share)
-	return ok && int(share.Step) >= w.tagsStep()
+	return w.opensTexts(m) || ok && int(share.Step) >= w.tagsStep()
 }
 
 // Servers 4 and 5 get no client's submission, and no share. The other five audit the round. Then 6
@@ -40,7 +43,7 @@ func TestAnAuditedRoundWaitsAndComesOutWithFiveHonestServers(t *testing.T) {
 			}
 			waiting := w.awaitAudit()
 			w.runUntil(w.now.Add(3 * period))
-			w.require(w.rounds[waiting].Verdict == nil, "round %d has not waited", waiting)
+			w.require(!w.rounds[waiting].Ended() && (w.rounds[waiting].Verdict == nil || w.fed.Tables == federation.Factored), "round %d has not waited", waiting)
 			for _, s := range w.servers[5:] {
 				s.fault, s.gone = dies, true
 			}
@@ -70,7 +73,9 @@ func TestAServerOnAForkedLedgerReleasesNoShare(t *testing.T) {
 	for _, vote := range []ledger.Statement{ledger.Close{}, ledger.Audited{}, ledger.VerdictVote{}} {
 		t.Run(fmt.Sprintf("%T", vote), func(t *testing.T) {
 			for seed := 1; seed <= 4; seed++ { // both kinds of table
-				playScript(t, seed, func(w *testCluster) { w.playFork(vote) })
+				if _, audited := vote.(ledger.Audited); !audited || tables[seed%2] == federation.Whole {
+					playScript(t, seed, func(w *testCluster) { w.playFork(vote) })
+				}
 			}
 		})
 	}
@@ -79,7 +84,7 @@ func TestAServerOnAForkedLedgerReleasesNoShare(t *testing.T) {
 func (w *testCluster) playFork(like ledger.Statement) {
 	var fork []ledger.Signed
 	w.edits = func(r *serverRun, e ledger.Statement) bool {
-		if vote, ok := e.(ledger.VerdictVote); fmt.Sprintf("%T", e) != fmt.Sprintf("%T", like) || ok && vote.Verdict.Count == 0 {
+		if vote, ok := e.(ledger.VerdictVote); fmt.Sprintf("%T", e) != fmt.Sprintf("%T", like) || ok && w.round(vote.Round).counted == 0 {
 			return false
 		}
 		fork = append(fork, ledger.Signed{From: r.number, Statement: e})
@@ -90,7 +95,7 @@ func (w *testCluster) playFork(like ledger.Statement) {
 	w.runUntil(w.now.Add(2 * time.Second))
 	w.drops = func(from, _ int, m wire.Message) bool {
 		_, share := m.(*wire.Share)
-		w.require(!share || from != 5, "promise 4: server 5 releases a share of a ledger that only liars have too")
+		w.require(!share && !w.opensTexts(m) || from != 5, "promise 4: server 5 releases a share of a ledger that only liars have too")
 		return false
 	}
 	for _, s := range w.servers[4:] {

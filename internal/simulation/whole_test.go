@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/lanternwall/lanternwall/internal/kinds"
+	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/whole/audit"
@@ -37,7 +40,7 @@ type wholeSum struct {
 	opened            [tally.Steps]*share.Opened
 }
 
-func newWholeTables(w *testCluster) kind { return wholeTables{w, map[uint64]*wholeSum{}} }
+func newWholeTables(w *testCluster, _ int) kind { return wholeTables{w, map[uint64]*wholeSum{}} }
 
 func inside(u *upload) *wholeUpload { return u.inside.(*wholeUpload) }
 
@@ -54,6 +57,14 @@ func (wholeTables) steps() (names []string) {
 	return names
 }
 
+func (k wholeTables) forServer(int) round.Kind { return kinds.For(k.fed.Federation, 0) }
+
+func (k wholeTables) encoder(round uint64, terms record.Terms) submission.Encoder {
+	return encoder.For(k.fed.Federation, round, terms)
+}
+
+func (wholeTables) stepName(step int) string { return tally.Step(step).String() }
+func (wholeTables) tagsStep() int            { return int(tally.Tags) }
 func (wholeTables) opensTexts(step int) bool { return tally.Step(step) == tally.Texts }
 
 // learn decrypts the table, to find the cells that the client drew.
@@ -164,6 +175,7 @@ func (k wholeTables) expect(r ledger.View, buckets [][]*upload) *expectation {
 	if v.Unrecovered > 0 {
 		k.logf("unrecovered: %d in round %d", v.Unrecovered, r.Number)
 	}
+	e.counted, e.unrecovered = v.Count, v.Unrecovered
 	v.Outcome, e.sizes[int(tally.Texts)] = record.Published, field.ElementSize*(v.Count-v.Unrecovered)*table.TextElements
 	e.posts = table.Posts(plan.Solve(sum.plain))
 	return e
@@ -257,7 +269,12 @@ func (wholeTables) addQuadratic(b []byte, server, zero, other int) []byte {
 	return v.Bytes()
 }
 
-func (wholeTables) attackShare(_ *serverRun, _ *server, _ uint64, share *wire.Share) *wire.Share {
-	return share
+func (wholeTables) attackShare(_ *serverRun, _ *server, _ uint64, m wire.Message) wire.Message {
+	return m
 }
+func (k wholeTables) checkProduct(r *serverRun, _ uint64, _ *wire.Product) string {
+	k.require(false, "invariant 1: server %d sends a product share of a whole table", r.number)
+	return ""
+}
+
 func (wholeTables) allowsStatement(*serverRun, ledger.Statement) bool { return true }
