@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/factored/gf"
+	"github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/memorytest"
 	"github.com/lanternwall/lanternwall/record"
@@ -26,7 +27,7 @@ func TestTrapSeizedMemoryHasNoTag(t *testing.T) {
 	if os.Getenv("LANTERNWALL_SUSPECT") != "" {
 		gob.NewDecoder(os.Stdin).Decode(&keys)
 		sender, post := submission.Sender{Key: ed25519.NewKeyFromSeed(make([]byte, 32))}, record.Pad(record.Post{Text: "a post"})
-		sub, _ := sender.Build(2, 3, Encoder{2048}, keys, &post)
+		sub, _ := sender.Build(2, 3, Encoder{table.Standard}, keys, &post)
 		runtime.GC()
 		gob.NewEncoder(os.Stdout).Encode(sub)
 		io.Copy(io.Discard, os.Stdin)
@@ -63,19 +64,23 @@ func TestTrapSeizedMemoryHasNoTag(t *testing.T) {
 			d.Seeds[pair] = seeds[k]
 		}
 	}
-	sum := make([]byte, ValuesSize)
+	masks := make([]byte, Size(table.Standard))
 	for pair := range submission.Pair(submission.Pairs) {
-		OfDraft(d)(sum, PartValues, pair)
+		OfDraft(d)(masks, pair)
 	}
-	var mask, v Values
-	mask.Read(sum)
+	_, masks = Split(masks)
 	_, masked := Split(sub.Header.Claim)
-	subtle.XORBytes(sum, sum, masked)
-	v.Read(sum)
-	if post, _ := v.Text.Post(); post.Text != "a post" || !bytes.Contains(memory, gf.Append(nil, v.X^mask.X)) {
+	plain := make([]byte, len(masked))
+	subtle.XORBytes(plain, masked, masks)
+	x := gf.At(plain[table.TextSize:], X)
+	if post, _ := (*table.Text)(plain).Post(); post.Text != "a post" ||
+		!bytes.Contains(memory, masked[table.TextSize:][:gf.ElementSize]) {
 		t.Fatal("the search does not find even what is there")
 	}
-	for name, element := range map[string]gf.Element{"tag": v.X, "square": v.X.Square(), "cube": v.Cube, "mask": mask.X, "cube's mask": mask.Cube} {
+	for name, element := range map[string]gf.Element{
+		"tag": x, "square": x.Square(), "cube": x.Cube(),
+		"mask": gf.At(masks[table.TextSize:], X), "cube's mask": gf.At(masks[table.TextSize:], Cube),
+	} {
 		if bytes.Contains(memory, gf.Append(nil, element)) {
 			t.Errorf("the %s is still in memory", name)
 		}

@@ -21,7 +21,7 @@ func honest() (table []byte, shares *share.Shares) {
 		shares[i] = make([]byte, cells*rows)
 		for degree := 4; degree >= 0; degree-- {
 			for k := range shares[i] {
-				shares[i][k] = gf.Mul(shares[i][k], byte(i+1)) ^ coefficients[degree*cells*rows+k]
+				shares[i][k] = gf.Mul(shares[i][k], share.Point(i+1)) ^ coefficients[degree*cells*rows+k]
 			}
 		}
 	}
@@ -31,12 +31,14 @@ func honest() (table []byte, shares *share.Shares) {
 // corrupt moves the liars' points to a quartic that meets the true one only at four roots.
 func corrupt(shares *share.Shares, liars, roots []int) {
 	for _, liar := range liars {
-		error := byte(1)
-		for _, root := range roots {
-			error = gf.Mul(error, byte(liar^root))
-		}
-		shares[liar-1][5] ^= error
+		shares[liar-1][5] ^= share.Vanishing(liar, roots...)
 	}
+}
+
+// newCheck returns a check of two blocks.
+func newCheck(seed byte) *Check {
+	elements := gf.Uniform([32]byte{seed}, 2*cells+rows/2)
+	return &Check{R: elements[:2*cells], Gamma: elements[2*cells:], Cells: cells}
 }
 
 func others(servers []int) []int {
@@ -58,7 +60,7 @@ func TestTrapSixThatAgreeCanBeWrong(t *testing.T) {
 			if _, ok := Unanimous(shares, len(table)); ok {
 				t.Fatalf("liars %v were believed", liars)
 			}
-			check := NewCheck([32]byte{2}, cells, rows)
+			check := newCheck(2)
 			if got, ok := check.Accept(shares, check.Sketch(table)); !ok || !bytes.Equal(got, table) {
 				t.Fatalf("the check did not find the table beside liars %v", liars)
 			}
@@ -109,9 +111,10 @@ func TestPlainLiarsAreNamed(t *testing.T) {
 
 func TestSketchAgainstTheSlowReference(t *testing.T) {
 	table, _ := honest()
-	check, want := NewCheck([32]byte{3}, cells, rows), gf.Element(0)
+	check, want := newCheck(3), gf.Element(0)
 	for at, b := range table {
-		want ^= check.R[at%cells].Mul(gf.Element(b)).Mul(check.Gamma[at/cells])
+		block, row := at/cells/len(check.Gamma), at/cells%len(check.Gamma)
+		want ^= check.R[block*cells+at%cells].Mul(gf.Element(b)).Mul(check.Gamma[row])
 	}
 	if check.Sketch(table) != want {
 		t.Fatal("it is not rᵀ·table·γ")

@@ -42,9 +42,6 @@ func (p *Planes) Add(q *Planes) {
 	}
 }
 
-// AddPublic adds a public part to the start of p.
-func (p *Planes) AddPublic(public []byte) { subtle.XORBytes(p[0], p[0], public) }
-
 // AddStreams adds to p the streams of some keys, each with its weight.
 func (p *Planes) AddStreams(keys *Keys, weights *Weights) {
 	for i := range keys {

@@ -44,33 +44,58 @@ func openAll(t *testing.T, of func(server int) []byte) []byte {
 }
 
 func TestSharesOpenToWhatTheClientMeant(t *testing.T) {
-	const w = table.Width(256)
+	s := table.Standard
 	random := rand.New(rand.NewPCG(1, 2))
 	x, text := gf.Element(random.Uint64()), table.TextOf(record.Post{Text: "a post", Nonce: 7})
 	d := submission.NewDraft([32]byte{1}, 2, 3)
-	d.Header.Claim = claim.New(claim.OfDraft(d), w, x, &text)
-
-	want := gf.Append(text[:], x, x.Square(), x.Cube(), x&255, x>>16&255, x>>32&255, x>>48&255)
-	if got := openAll(t, func(server int) []byte {
-		s := Of(d.Held(server), server, w)
-		return gf.Append(gf.Append(s.Text[:], s.X, s.Square, s.Cube), s.Cells[:]...)
-	}); !bytes.Equal(got, want) {
-		t.Errorf("the values are %x", got)
+	d.Header.Claim = claim.New(claim.OfDraft(d), s, x, &text)
+	if len(d.Header.Claim) != 600 {
+		t.Errorf("a claim has %d bytes", len(d.Header.Claim))
+	}
+	planes := func(server int) Planes {
+		p, keys := NewPlanes(claim.Size(s)), KeysOf(d.Held(server), server)
+		copy(p[0], d.Header.Claim)
+		p.AddStreams(&keys, WeightsOf(server, 0))
+		return p
 	}
 
-	for narrow := table.MinWidth; narrow <= w; narrow *= 2 {
-		for low := range gf.Element(8) {
-			shift := gf.Element(random.Uint64())&^7 | low
-			want := make([]byte, narrow.Cells())
-			for lane := range table.Lanes {
-				want[lane*int(narrow)+narrow.Cell(x^shift, lane)] = 1
+	want := make([]byte, s.SelectorsSize())
+	s.Select(want, x, 1)
+	want = gf.Append(append(want, text[:]...), x, x.Cube())
+	if got := openAll(t, func(server int) []byte {
+		p, bytes := planes(server), make([]byte, claim.Size(s))
+		p.AddBytes(bytes)
+		return bytes[:len(want)]
+	}); !bytes.Equal(got, want) {
+		t.Errorf("the claim opens to %x", got)
+	}
+
+	for by := range s.Width {
+		want := make([]byte, s.Width)
+		want[s.Cell(x, 0)^by] = 1
+		if got := openAll(t, func(server int) []byte {
+			p, shifted := planes(server), NewPlanes(s.Width/8)
+			lane, bits, nibbles := p.Cut(0, s.Width/8), make([]byte, s.Width), make([]byte, s.Width)
+			shifted.Shift(&lane, by)
+			shifted.AddBits(bits)
+			shifted.AddNibbles(nibbles, by%2)
+			for i, n := range nibbles {
+				if subfield[n>>(by%2*4)] != bits[i] {
+					t.Fatalf("the nibble %#x is not the byte %#x", n, bits[i])
+				}
 			}
-			if got := openAll(t, func(server int) []byte {
-				selectors := bytes.Repeat([]byte{9}, len(want))
-				Of(d.Held(server), server, w).Selectors(selectors, make([]byte, w.SelectorsSize()), shift)
-				return selectors
-			}); !bytes.Equal(got, want) {
-				t.Fatalf("at width %d and shift %#x the selectors are %x", narrow, shift, got)
+			return bits
+		}); !bytes.Equal(got, want) {
+			t.Fatalf("after a shift by %d the selectors are %x", by, got)
+		}
+	}
+}
+
+func TestThePointsAreInASubfield(t *testing.T) {
+	for i, a := range subfield {
+		for j, b := range subfield {
+			if a^b != subfield[i^j] || !slices.Contains(subfield[:], gf.Mul(a, b)) || a == b && i != j {
+				t.Fatalf("nibbles %d and %d", i, j)
 			}
 		}
 	}
@@ -92,7 +117,7 @@ func TestWeights(t *testing.T) {
 // deal shares secrets on quadratics, term by term.
 func deal(secrets []byte) (points Shares) {
 	for i := range points {
-		j := byte(i + 1)
+		j := Point(i + 1)
 		for k, s := range secrets {
 			points[i] = append(points[i], s^gf.Mul(j, byte(k)^gf.Mul(j, byte(k>>3))))
 		}

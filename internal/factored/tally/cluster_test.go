@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"crypto/subtle"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,28 +16,43 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
+// roomy is a shape in which a few posts always peel.
+var roomy = &table.Shape{Width: 64, Room: 100, Slice: 4}
+
 // A member is a client, or a contributing server, with nothing hidden.
 type member struct {
-	draft    *submission.Draft
-	summands claim.Summands
-	x        gf.Element
-	text     table.Text
+	draft *submission.Draft
+	x     gf.Element
+	text  table.Text
+}
+
+func (m *member) selectors() []byte {
+	selectors, _ := claim.Split(m.draft.Header.Claim)
+	return selectors
+}
+
+func (m *member) key(pair submission.Pair) [32]byte {
+	return claim.Key(m.draft.Header, pair, &m.draft.Seeds[pair])
 }
 
 // A testCluster is one round's submissions. All of it follows from a number.
 type testCluster struct {
 	testing.TB
 	random                 *rand.ChaCha8
-	width                  table.Width
+	shape                  *table.Shape
 	clients, contributions []*member
+
+	g       int                 // if it is not zero, the round is widened to that many sheets, whether it must or not
+	hasty   bool                // whether no check is run, and no product share is kept
+	changes map[[32]byte][]byte // what is added to the streams of some keys
 }
 
-func newTestCluster(t testing.TB, seed byte, w table.Width) *testCluster {
-	world := &testCluster{TB: t, random: rand.NewChaCha8([32]byte{seed}), width: w}
+func newTestCluster(t testing.TB, seed byte, s *table.Shape) *testCluster {
+	w := &testCluster{TB: t, random: rand.NewChaCha8([32]byte{seed}), shape: s}
 	for server := range uint32(3) {
-		world.contributions = append(world.contributions, world.draw(0xffffff01+server))
+		w.contributions = append(w.contributions, w.draw(0xffffff01+server))
 	}
-	return world
+	return w
 }
 
 func (w *testCluster) element() gf.Element { return gf.Element(w.random.Uint64()) }
@@ -46,8 +62,8 @@ func (w *testCluster) draw(client uint32) *member {
 	for pair := range d.Seeds {
 		w.random.Read(d.Seeds[pair][:])
 	}
-	d.Header.Claim = make([]byte, w.width.SelectorsSize()+claim.MaskedSize)
-	return &member{draft: d, summands: claim.OfDraft(d)}
+	d.Header.Claim = make([]byte, claim.Size(w.shape))
+	return &member{draft: d}
 }
 
 // join adds an honest client, with no post if the text is empty.
@@ -59,7 +75,7 @@ func (w *testCluster) joinAs(text string, x gf.Element) *member {
 	if text != "" {
 		m.text = table.TextOf(record.Post{Text: text, Nonce: uint64(w.element()) & record.MaxNonce})
 	}
-	m.draft.Header.Claim = claim.New(m.summands, w.width, x, &m.text)
+	m.draft.Header.Claim = claim.New(claim.OfDraft(m.draft), w.shape, x, &m.text)
 	w.clients = append(w.clients, m)
 	return m
 }
@@ -77,29 +93,47 @@ func (w *testCluster) crowd(clients, posts int) (texts []string) {
 }
 
 func (w *testCluster) round(server int) *Round {
-	shares := func(members []*member) (shares []*share.Share) {
-		for _, m := range members {
-			shares = append(shares, share.New(m.draft.Header.Claim, m.summands, server, w.width))
-		}
-		return shares
+	r := &Round{Federation: [32]byte{1}, Number: 2, Server: server, Shape: w.shape}
+	for _, m := range w.clients {
+		r.Clients.Append(m.draft.Header.Claim, share.KeysOf(m.draft.Held(server), server))
 	}
-	return &Round{[32]byte{1}, 2, w.width, server, shares(w.clients), shares(w.contributions)}
+	for _, m := range w.contributions {
+		r.Contributions = append(r.Contributions, share.KeysOf(m.draft.Held(server), server))
+	}
+	if w.changes != nil {
+		r.streams = func(p share.Planes, keys *share.Keys, weights *share.Weights) {
+			p.AddStreams(keys, weights)
+			for i, key := range keys {
+				for b, plane := range p {
+					if weights[i]>>b&1 == 1 {
+						subtle.XORBytes(plane, plane, w.changes[key])
+					}
+				}
+			}
+		}
+	}
+	return r
 }
 
-// A play is all that seven honest servers send and learn in a round in which every
-// check is run.
+// A play is all that seven honest servers send and learn in a round.
 type play struct {
 	opens     []share.Shares
 	opened    [][]byte
-	points    [2]share.Shares
-	audit     *Audit // server 1's, like the tables and checks
-	tables    [2]*Table
-	checks    [claim.Triples]*Check
-	sketches  [claim.Triples]gf.Element
+	audit     *Audit // server 1's, like the reveals and checks
 	convicted []int
-	sum       *Sum // nil if the round is overfull
-	posts     []record.Post
-	complete  bool
+	reveals   []*revealed
+	g         int
+
+	posts              []record.Post
+	count, unrecovered int
+}
+
+type revealed struct {
+	Reveal
+	shares   share.Shares
+	result   []byte
+	checks   [Checks]Check
+	sketches [Checks][]byte
 }
 
 func (p *play) texts() (texts []string) {
@@ -116,49 +150,80 @@ func seven[T any](of func(i int) T) (all [submission.Servers]T) {
 	return all
 }
 
+func (w *testCluster) open(p *play, of func(i int) []byte) []byte {
+	shares := share.Shares(seven(of))
+	o, ok := share.Open(shares, len(shares[0]))
+	if !ok || !shares.Fits([]int{4, 5, 6, 7}, []int{1, 2, 3}) {
+		w.Fatalf("opening %d: honest servers disagree", len(p.opens))
+	}
+	p.opens, p.opened = append(p.opens, shares), append(p.opened, o.Secrets)
+	return o.Secrets
+}
+
+func (w *testCluster) reveal(p *play, of func(i int) Reveal) []byte {
+	all := seven(of)
+	v := &revealed{Reveal: all[0], shares: seven(func(i int) []byte { return all[i].ProductShare() })}
+	var ok bool
+	if v.result, ok = reveal.Unanimous(&v.shares, v.Size()); !ok {
+		w.Fatalf("reveal %d: honest product shares lie on no quartic", v.Number())
+	}
+	if w.hasty {
+		return v.result
+	}
+	if v.Number() != len(p.reveals) {
+		w.Fatalf("reveal %d has the number %d", len(p.reveals), v.Number())
+	}
+	for n := range Checks {
+		coin := Coin(w.open(p, func(i int) []byte { return all[i].Coin(FirstCheck + n) }))
+		checks := seven(func(i int) Check { return all[i].Check(FirstCheck+n, coin) })
+		blinded := w.open(p, func(i int) []byte {
+			b, err := checks[i].Blinded()
+			if err != nil || len(b) != v.BlindedSize() {
+				w.Fatalf("%d blinded bytes: %v", len(b), err)
+			}
+			return b
+		})
+		v.checks[n], v.sketches[n] = checks[0], w.open(p, func(i int) []byte { return checks[i].SketchShare(blinded) })
+		if checks[0].Map().Sketch(v.result) != gf.At(v.sketches[n], 0) {
+			w.Fatalf("reveal %d: check %d refuses the true result", v.Number(), FirstCheck+n)
+		}
+	}
+	p.reveals = append(p.reveals, v)
+	return v.result
+}
+
 func (w *testCluster) play() *play {
 	w.Helper()
-	p := new(play)
-	open := func(of func(i int) []byte) []byte {
-		shares := share.Shares(seven(of))
-		o, ok := share.Open(shares, len(shares[0]))
-		if !ok || !shares.Fits([]int{4, 5, 6, 7}, []int{1, 2, 3}) {
-			w.Fatalf("opening %d: honest servers disagree", len(p.opens))
-		}
-		p.opens, p.opened = append(p.opens, shares), append(p.opened, o.Secrets)
-		return o.Secrets
-	}
+	p := &play{g: 1}
 	rounds := seven(func(i int) *Round { return w.round(i + 1) })
-	coin := claim.Coin(open(func(i int) []byte { return rounds[i].Coin() }))
+	coin := Coin(w.open(p, func(i int) []byte { return rounds[i].Coin() }))
 	audits := seven(func(i int) *Audit { return rounds[i].Audit(coin) })
 	var tests [submission.Servers]func([]byte) []byte
-	claims := open(func(i int) (mine []byte) { mine, tests[i] = audits[i].Claims(); return mine })
-	p.audit, p.convicted = audits[0], Convicted(open(func(i int) []byte { return tests[i](claims) }))
+	claims := w.open(p, func(i int) (mine []byte) { mine, tests[i] = audits[i].Claims(); return mine })
+	p.audit, p.convicted = audits[0], Convicted(w.open(p, func(i int) []byte { return tests[i](claims) }))
 
-	revealed := func(payload Payload, width table.Width) []byte {
-		tables := seven(func(i int) *Table { return audits[i].Table(payload, width, p.convicted) })
-		p.tables[payload], p.points[payload] = tables[0], seven(func(i int) []byte { return tables[i].ProductShare() })
-		result, ok := reveal.Unanimous(&p.points[payload], tables[0].Size())
-		if !ok {
-			w.Fatal("honest points lie on no quartic")
-		}
-		for k := FirstCheck; k <= LastCheck; k++ {
-			coin := claim.Coin(open(func(i int) []byte { return tables[i].Coin(k) }))
-			checks := seven(func(i int) *Check { return tables[i].Check(k, coin) })
-			blinded := open(func(i int) []byte { return checks[i].Blinded() })
-			sketch := gf.At(open(func(i int) []byte { return checks[i].SketchShare(blinded) }), 0)
-			if checks[0].Sketch(result) != sketch {
-				w.Fatalf("check %d refuses the true table", k)
-			}
-			n := int(payload)*Checks + k - FirstCheck
-			p.checks[n], p.sketches[n] = checks[0], sketch
-		}
-		return result
+	crowds := seven(func(i int) *Crowd { return audits[i].Crowd(p.convicted) })
+	sheet := w.reveal(p, func(i int) Reveal { return crowds[i].Sheet() })
+	var peeled bool
+	if p.posts, p.count, peeled = crowds[0].Read(sheet); peeled && w.g == 0 {
+		return p
 	}
-	if sum, ok := rounds[0].NewSum(coin, revealed(Tags, w.width)); ok {
-		p.sum = sum
-		p.posts, p.complete = sum.Plan.Texts(revealed(Texts, sum.Plan.Width))
+	wide := seven(func(i int) *Widening {
+		if w.g != 0 {
+			return crowds[i].WidenTo(w.g)
+		}
+		return crowds[i].Widen(sheet)
+	})
+	for n := range wide[0].Slices() {
+		public := w.reveal(p, func(i int) Reveal { return wide[i].Slice(n) })
+		for _, server := range wide {
+			server.Add(n, public)
+		}
+		wide[0].Add(n, public) // which must change nothing
 	}
+	load := func(n int) ([]byte, error) { return p.reveals[1+n].result, nil }
+	p.g = wide[0].G()
+	p.posts, p.count, p.unrecovered = wide[0].Read(w.reveal(p, func(i int) Reveal { return wide[i].Sheets(load) }))
 	return p
 }
 
@@ -170,8 +235,9 @@ func (w *testCluster) expect(convicted []int, texts []string) *play {
 		w.Errorf("it convicted %v, not %v", p.convicted, convicted)
 	}
 	slices.Sort(texts)
-	if !p.complete || !slices.Equal(p.texts(), texts) {
-		w.Errorf("it published %q, not %q (complete: %v)", p.texts(), texts, p.complete)
+	if got := p.texts(); p.unrecovered != 0 || !slices.Equal(got, texts) {
+		w.Errorf("it published %d posts, %q..., not %d (unrecovered: %d)", len(got), got[:min(len(got), 9)], len(texts),
+			p.unrecovered)
 	}
 	return p
 }

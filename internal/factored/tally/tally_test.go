@@ -3,170 +3,132 @@ package tally
 import (
 	"bytes"
 	"crypto/subtle"
+	"errors"
+	"runtime"
 	"slices"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/factored/claim"
 	"github.com/lanternwall/lanternwall/internal/factored/gf"
+	"github.com/lanternwall/lanternwall/internal/factored/reveal"
+	"github.com/lanternwall/lanternwall/internal/factored/share"
 	"github.com/lanternwall/lanternwall/internal/factored/table"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 func TestHonestRoundsPublish(t *testing.T) {
 	for seed, c := range []struct {
-		w              table.Width
-		clients, posts int
-	}{{8, 1, 0}, {8, 1, 1}, {64, 100, 0}, {64, 100, 100}, {2048, 70, 33}, {table.MaxWidth, 3, 2}} {
-		w := newTestCluster(t, byte(seed), c.w)
-		w.expect(nil, w.crowd(c.clients, c.posts))
-	}
-}
-
-func TestTooManyPostsAreOverfull(t *testing.T) {
-	w := newTestCluster(t, 1, 8)
-	w.crowd(40, 40)
-	if w.play().sum != nil {
-		t.Fatal("40 posts came out of 32 cells")
-	}
-}
-
-// flip adds something to one of the nine elements of a masked claim.
-func flip(m *member, element int, by gf.Element) {
-	_, masked := claim.Split(m.draft.Header.Claim)
-	at := masked[table.TextSize+element*gf.ElementSize:][:gf.ElementSize]
-	subtle.XORBytes(at, at, gf.Append(nil, by))
-}
-
-func TestMalformedClaimsAreConvicted(t *testing.T) {
-	selectors := func(m *member) []byte { selectors, _ := claim.Split(m.draft.Header.Claim); return selectors }
-	for name, corrupt := range map[string]func(*testCluster, *member){
-		"garbage":   func(w *testCluster, m *member) { w.random.Read(m.draft.Header.Claim) },
-		"two posts": func(w *testCluster, m *member) { w.width.Select(selectors(m), w.element(), 1) },
-		"stuffed": func(w *testCluster, m *member) {
-			for range 5001 {
-				w.width.Select(selectors(m), w.element(), 1)
-			}
-		},
-		"other cells than its tag's": func(w *testCluster, m *member) {
-			w.width.Select(selectors(m), m.x, 1)
-			w.width.Select(selectors(m), m.x^1<<32, 1)
-		},
-		"the first lane only": func(w *testCluster, m *member) {
-			w.width.Select(selectors(m), m.x, 1)
-			selectors(m)[m.x&63/8] ^= 1 << (m.x & 7)
-		},
-		"all but that lane": func(w *testCluster, m *member) { selectors(m)[m.x&63/8] ^= 1 << (m.x & 7) },
-		"other seeds": func(w *testCluster, m *member) {
-			m.draft.Header.Claim = claim.New(w.draw(m.draft.Header.Client).summands, w.width, m.x, &m.text)
-		},
-		"two false products that cancel": func(w *testCluster, m *member) { flip(m, 2, 1); flip(m, 3, 1) },
-		"two lanes that cancel":          func(w *testCluster, m *member) { selectors(m)[8] ^= 1; selectors(m)[16] ^= 1 },
+		shape             *table.Shape
+		clients, posts, g int
+	}{
+		{table.Small, 1, 0, 1}, {table.Small, 1, 1, 1}, {roomy, 100, 0, 1}, {roomy, batch + 1, batch + 1, 1},
+		{table.Standard, 70, 33, 1}, {table.Small, 40, 40, 4}, {table.Small, 81, 45, 16},
 	} {
-		t.Run(name, func(t *testing.T) {
-			w := newTestCluster(t, 2, 64)
-			texts := w.crowd(6, 3)
-			corrupt(w, w.join("malformed"))
-			w.join("")
-			w.expect([]int{6}, texts)
-		})
+		w := newTestCluster(t, byte(seed), c.shape)
+		if p := w.expect(nil, w.crowd(c.clients, c.posts)); p.g != c.g || p.count != c.posts {
+			t.Errorf("%d posts of %d clients took %d sheets, and were counted as %d", c.posts, c.clients, p.g, p.count)
+		}
 	}
 }
 
-func TestEverySelectorAndEveryElementIsAudited(t *testing.T) {
-	w := newTestCluster(t, 3, 8)
-	texts := w.crowd(2, 1)
-	var convicted []int
-	for _, text := range []string{"", "malformed"} {
-		for cell := range w.width.Cells() {
-			convicted = append(convicted, len(w.clients))
-			w.join(text).draft.Header.Claim[cell/8] ^= 1 << (cell % 8)
+// Each result must be what a plain reading of the protocol gives, and so must the convicted be left
+// out of every slice.
+func TestEveryNumberOfSheetsAgainstThePlainReference(t *testing.T) {
+	for g := 2; g <= table.MaxSheets; g *= 2 {
+		w := newTestCluster(t, byte(g), table.Small)
+		w.g, w.hasty = g, g > 64
+		w.join("cheat").selectors()[0] ^= 1
+		texts := w.crowd(6, 5)
+		p := w.expect([]int{0}, texts)
+		if w.hasty {
+			continue
 		}
-		for element := range 9 {
-			for _, by := range []gf.Element{1, 1 << 63} {
-				convicted = append(convicted, len(w.clients))
-				flip(w.join(text), element, by)
+		for _, v := range []*revealed{p.reveals[0], p.reveals[len(p.reveals)-1]} {
+			g := v.Reveal.(*sheets).g
+			want, size := make([]byte, v.Size()), v.Size()/g
+			for i, m := range w.clients[1:] {
+				f := plainFactors(w.shape, g, m.x^p.audit.challenge.Shifts[1+i], m.text)
+				for n := range g {
+					for at := range size {
+						cell, row := at%w.shape.Cells(), at/w.shape.Cells()
+						want[n*size+at] ^= f.selectors[n/len(f.payloads)][cell] * f.payloads[n%len(f.payloads)][row]
+					}
+				}
+			}
+			if !bytes.Equal(v.result, want) {
+				t.Errorf("%d sheets are not the sum of the products", g)
 			}
 		}
 	}
-	w.expect(convicted, texts)
 }
 
-// Nothing binds a text to selectors, and nothing need: without selectors it is in no cell, and
-// one that is not a post is left out.
-func TestOddTextsHarmNobody(t *testing.T) {
-	w := newTestCluster(t, 4, 64)
-	texts := w.crowd(4, 3)
-	for _, text := range []string{"", "scrambled"} {
-		_, masked := claim.Split(w.join(text).draft.Header.Claim)
-		w.random.Read(masked[:table.TextSize])
-	}
-	if p := w.expect(nil, texts); len(p.sum.Tags) != 4 {
-		t.Errorf("it counted %d posts", len(p.sum.Tags))
+func TestWhatDoesNotPeelIsUnrecoveredAndTheRestIsPublished(t *testing.T) {
+	w := newTestCluster(t, 1, table.Small)
+	w.g, w.hasty = 2, true
+	texts := w.crowd(70, 70)
+	p := w.play()
+	if p.unrecovered != 1 || p.count == 0 || p.count == 70 || p.count != len(p.posts) ||
+		slices.ContainsFunc(p.texts(), func(text string) bool { return !slices.Contains(texts, text) }) {
+		t.Errorf("it published %q, counted %d, and has %d unrecovered", p.texts(), p.count, p.unrecovered)
 	}
 }
 
-func TestTrapACopiedSubmissionIsNoise(t *testing.T) {
-	w := newTestCluster(t, 5, 64)
-	texts := w.crowd(2, 2)
-	victim, thief := w.clients[0], w.join("")
-	thief.draft.Seeds, thief.draft.Header.Claim = victim.draft.Seeds, victim.draft.Header.Claim
-	earlier, foreign := w.join("said in another round"), w.join("said in another federation")
-	earlier.draft.Header.Round++
-	foreign.draft.Header.Federation[0]++
-	w.expect([]int{2, 3, 4}, texts)
+// The gauge spares a large crowd, of whom few too many post, the sheets that all of them would need.
+func TestTheGaugeChoosesTheSheetsAtTheStandardShape(t *testing.T) {
+	slowtest.Mark(t)
+	w := newTestCluster(t, 1, table.Standard)
+	if p := w.expect(nil, w.crowd(6500, 1900)); p.g != 2 || len(p.reveals) != 6 {
+		t.Errorf("it took %d sheets and %d reveals", p.g, len(p.reveals))
+	}
 }
 
-func TestTrapColludersCannotChooseTagsOrCells(t *testing.T) {
-	w := newTestCluster(t, 6, 8)
-	texts := w.crowd(2, 2)
-	for _, text := range []string{"one", "two", "three", "four", "five", "six"} {
-		w.joinAs(text, 0)
-		texts = append(texts, text)
-	}
-	var bits gf.Element // those in which some colluder's tag is not zero
-	p := w.expect(nil, texts)
-	for _, shift := range p.audit.challenge.Shifts[2:] {
-		if !slices.Contains(p.sum.Tags, shift) {
-			t.Fatal("a tag is not moved by the whole of its shift")
+func TestEveryPairOfLiarsFailsInEveryReveal(t *testing.T) {
+	w := newTestCluster(t, 1, table.Small)
+	w.g = 8
+	servers := []int{1, 2, 3, 4, 5, 6, 7}
+	for _, v := range w.expect(nil, w.crowd(6, 4)).reveals {
+		for liars := range share.Choose(servers, 2) {
+			honest := slices.DeleteFunc(slices.Clone(servers), func(s int) bool { return slices.Contains(liars, s) })
+			for _, at := range []int{0, v.Size() / 2, v.Size() - 1} {
+				// Six of the shares then lie on a wrong quartic.
+				lies := v.shares
+				for _, liar := range liars {
+					lies[liar-1] = slices.Clone(lies[liar-1])
+					lies[liar-1][at] ^= share.Vanishing(liar, honest[:4]...)
+				}
+				if _, ok := reveal.Unanimous(&lies, v.Size()); ok {
+					t.Fatalf("reveal %d: liars %v were believed", v.Number(), liars)
+				}
+				// The liars' hashes are first in the log, so only the last check has five true shares.
+				for n, check := range v.checks {
+					committed := lies
+					for _, late := range honest[3+n:] {
+						committed[late-1] = nil
+					}
+					got, ok := check.Accept(&committed, v.sketches[n])
+					if ok && !bytes.Equal(got, v.result) || !ok && FirstCheck+n == LastCheck {
+						t.Fatalf("reveal %d: liars %v won check %d (accepted: %v)", v.Number(), liars, FirstCheck+n, ok)
+					}
+				}
+			}
 		}
-		bits |= shift
-	}
-	if bits&0xfff8fff8fff8fff8 == 0 {
-		t.Fatal("the shifts move only the bits that name cells")
-	}
-}
-
-// Liars who have let in only their own clients know all those clients' seeds.
-func TestTrapCoinsAndZeroSharesDependOnContributions(t *testing.T) {
-	w := newTestCluster(t, 7, 8)
-	w.crowd(2, 1)
-	first := w.round(1)
-	w.contributions[2].draft.Seeds[20][0]++
-	second := w.round(1)
-	for n := range claim.Coins {
-		if bytes.Equal(first.coin(n), second.coin(n)) {
-			t.Errorf("coin %d is the clients' alone", n)
-		}
-	}
-	productShare := func(r *Round) []byte { return r.Audit(claim.Coin{}).Table(Tags, 8, nil).ProductShare() }
-	if bytes.Equal(productShare(first), productShare(second)) {
-		t.Error("the zero share is the clients' alone")
 	}
 }
 
 // An error that one check cannot see is easy to make once its coin is known. So it must
-// verify only points from before, and each later check must have a coin of its own.
+// verify only product shares from before, and each later check must have a coin of its own.
 func TestALaterCheckSeesWhatAnEarlierIsBlindTo(t *testing.T) {
-	w := newTestCluster(t, 8, 8)
-	w.crowd(3, 2)
-	p := w.play()
-	for n, blind := range p.checks {
-		points := p.points[n/Checks]
-		points[0] = slices.Clone(points[0])
-		subtle.XORBytes(points[0], points[0], blindSpot(blind.R))
-		points[5], points[6] = nil, nil
-		for m := n / Checks * Checks; m < (n/Checks+1)*Checks; m++ {
-			if _, ok := p.checks[m].Accept(&points, p.sketches[m]); ok != (m == n) {
-				t.Errorf("an error made for check %d passes check %d: %v", n, m, ok)
+	w := newTestCluster(t, 8, table.Small)
+	w.g = 4
+	w.crowd(5, 2)
+	for _, v := range w.play().reveals {
+		for n, blind := range v.checks {
+			lies := v.shares
+			lies[0], lies[5], lies[6] = slices.Clone(lies[0]), nil, nil
+			subtle.XORBytes(lies[0], lies[0], blindSpot(blind.Map().R[:blind.Map().Cells]))
+			for m, check := range v.checks {
+				if _, ok := check.Accept(&lies, v.sketches[m]); ok != (m == n) {
+					t.Errorf("reveal %d: an error made for check %d passes check %d: %v", v.Number(), n, m, ok)
+				}
 			}
 		}
 	}
@@ -195,21 +157,68 @@ func blindSpot(r []gf.Element) []byte {
 	}
 }
 
-func FuzzParseSum(f *testing.F) {
-	w := newTestCluster(f, 9, 64)
-	w.crowd(30, 30)
-	r, sum := w.round(1), w.play().sum.Bytes()
-	if _, err := r.ParseSum(sum); err != nil {
-		f.Fatal(err)
-	}
-	f.Add(sum)
-	f.Add(sum[:sumHeader])
-	f.Add(sum[:sumHeader-8])
-	f.Add(append(slices.Clone(sum), 0))
-	f.Add(append(slices.Clone(sum), sum[len(sum)-8:]...))
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if s, err := r.ParseSum(b); err == nil && (!bytes.Equal(s.Bytes(), b) || s.Plan.Width > r.Width) {
-			t.Fatalf("%x parsed, but is not a sum", b)
+func TestAnOutlineHasTheCrowdsHashesAndMaps(t *testing.T) {
+	w := newTestCluster(t, 1, table.Small)
+	w.g = 4
+	w.crowd(5, 2)
+	p := w.play()
+	c := (&Round{Federation: [32]byte{1}, Number: 2, Shape: w.shape}).Outline(5)
+	for n, outline := range []Reveal{c.Sheet(), c.WidenTo(4).Slice(0), c.WidenTo(4).Slice(1), c.WidenTo(4).Sheets(nil)} {
+		v := p.reveals[n]
+		if outline.Hash(3, v.shares[2]) != v.Hash(3, v.shares[2]) || outline.Size() != v.Size() ||
+			outline.Check(FirstCheck, Coin(p.opened[3+9*n])).Map().Sketch(v.result) != gf.At(v.sketches[0], 0) {
+			t.Errorf("reveal %d differs", n)
 		}
-	})
+	}
+}
+
+func TestASliceThatCannotBeLoadedFailsTheLastCheck(t *testing.T) {
+	w := newTestCluster(t, 1, table.Small)
+	w.crowd(5, 2)
+	wide := w.round(1).Audit(Coin{}).Crowd(nil).WidenTo(2)
+	for name, load := range map[string]func(int) ([]byte, error){
+		"unreadable": func(i int) ([]byte, error) { return make([]byte, wide.Slice(i).Size()), errors.New("gone") },
+		"too long":   func(i int) ([]byte, error) { return make([]byte, wide.Slice(i).Size()+1), nil },
+	} {
+		if b, err := wide.Sheets(load).Check(FirstCheck, Coin{}).Blinded(); err == nil || b != nil {
+			t.Errorf("a slice that is %s gave %d bytes and %v", name, len(b), err)
+		}
+	}
+}
+
+func TestTrapNoSheetsOfPartOfTheCrowd(t *testing.T) {
+	w := newTestCluster(t, 1, table.Small)
+	w.crowd(5, 2)
+	wide := w.round(1).Audit(Coin{}).Crowd(nil).WidenTo(2)
+	for range 2 {
+		wide.Add(0, make([]byte, wide.Slice(0).Size()))
+	}
+	defer func() {
+		if recover() == nil {
+			t.Error("there is a product share with one slice of two")
+		}
+	}()
+	wide.Sheets(nil).ProductShare()
+}
+
+// The cores share one copy of the G sheets, and nothing is allocated for each client.
+func TestMemory(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	const clients, g = 8 * batch, 1024
+	w := newTestCluster(t, 1, &table.Shape{Width: 32, Room: 1, Slice: clients})
+	w.crowd(clients, 0)
+	a := w.round(1).Audit(Coin{})
+	wide := a.Crowd(nil).WidenTo(g)
+	public := make([]byte, wide.Slice(0).Size())
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	claims, tests := a.Claims()
+	tests(claims)
+	a.Crowd(nil).Sheet().ProductShare()
+	wide.Add(0, public)
+	runtime.ReadMemStats(&after)
+	objects, size := after.Mallocs-before.Mallocs, after.TotalAlloc-before.TotalAlloc
+	if most := 2 * uint64(w.shape.SheetsSize(g)); size > most || objects > 2*clients {
+		t.Errorf("it allocated %d objects, of %d bytes", objects, size)
+	}
 }
