@@ -1,6 +1,6 @@
 // Package claim is what a client puts in its header when tables are factored: selectors (a one-hot
 // vector for each lane) for the cells that it uses, its text, and a proof that the selectors are
-// one post's or none, all masked by its seeds (docs/factored-tables.md, "The claim").
+// one post's or none, all masked by its seeds (docs/factored-tables.md, "The factors").
 //
 // A client needs an [Encoder]. That is all of factored tables that its program needs.
 package claim

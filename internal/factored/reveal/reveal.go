@@ -1,5 +1,5 @@
 // Package reveal opens a table that is a sum of products of shared values
-// (docs/factored-tables.md, "Reveals").
+// (docs/factored-tables.md, "Revealing a table").
 //
 // A server that multiplies two shares has a product share: a point on a polynomial of degree four.
 // Five points fix such a polynomial, so seven cannot outvote two lies. If all seven agree, the

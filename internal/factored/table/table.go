@@ -1,5 +1,5 @@
 // Package table is the invertible Bloom lookup table that factored submissions add
-// up to (docs/factored-tables.md, "Sheets").
+// up to (docs/factored-tables.md, "The factored table").
 //
 // A post has a tag, which names one cell in each of five lanes of a sheet. The servers open one
 // sheet, and peel it. If it is too full, they spread the same posts over several.
