@@ -56,9 +56,11 @@ func (p *Shares) Fits(servers, through []int) bool {
 }
 
 func (p *Shares) add(dst []byte, from int, servers []int, factors []byte) {
-	for i, server := range servers {
-		bulk.AddScaled(dst, p[server-1][from:from+len(dst)], factors[i])
+	lists := make([][]byte, 0, len(p))
+	for _, server := range servers {
+		lists = append(lists, p[server-1][from:])
 	}
+	bulk.AddWeighted(dst, lists, factors)
 }
 
 // Opened is a list of quadratics on which five servers' whole lists lie.

@@ -13,7 +13,7 @@ import (
 type Planes [4][]byte
 
 // planeWeights has what each plane is multiplied by.
-var planeWeights = [len(Planes{})]byte{subfield[1], subfield[2], subfield[4], subfield[8]}
+var planeWeights = [len(Planes{})]byte{gf.FromNibble(1), gf.FromNibble(2), gf.FromNibble(4), gf.FromNibble(8)}
 
 // NewPlanes returns the planes of n zeros.
 func NewPlanes(n int) (p Planes) {
@@ -44,68 +44,27 @@ func (p *Planes) Add(q *Planes) {
 
 // AddStreams adds to p the streams of some keys, each with its weight.
 func (p *Planes) AddStreams(keys *Keys, weights *Weights) {
-	for i := range keys {
-		for b := range p {
-			if weights[i]>>b&1 == 1 {
-				gf.AddStream(p[b], &keys[i])
-			}
-		}
-	}
+	bulk.AddStreams(p.lists(), (*[15][32]byte)(keys), (*[15]byte)(weights))
 }
 
 // AddBytes adds to dst the share of each byte.
-func (p *Planes) AddBytes(dst []byte) {
-	for b, plane := range p {
-		bulk.AddScaled(dst, plane, planeWeights[b])
-	}
-}
+func (p *Planes) AddBytes(dst []byte) { bulk.AddWeighted(dst, p[:], planeWeights[:]) }
 
 // AddBits adds to dst the share of each bit, as a byte.
-func (p *Planes) AddBits(dst []byte) { p.spread(dst, planeWeights) }
+func (p *Planes) AddBits(dst []byte) { bulk.Spread(dst, p.lists(), planeWeights) }
 
 // AddNibbles adds to dst the share of each bit, as the low nibble of a byte if half is 0, and as the
 // high one if it is 1.
 func (p *Planes) AddNibbles(dst []byte, half int) {
 	one := byte(1) << (4 * half)
-	p.spread(dst, [...]byte{one, one << 1, one << 2, one << 3})
-}
-
-func (p *Planes) spread(dst []byte, weights [4]byte) {
-	for b, plane := range p {
-		bulk.AddBits(dst, plane, weights[b])
-	}
+	bulk.Spread(dst, p.lists(), [...]byte{one, one << 1, one << 2, one << 3})
 }
 
 // Shift sets p to q, with each bit moved from its place i to i XOR by. The length is a power of two.
 func (p *Planes) Shift(q *Planes, by int) {
-	within, across := &shiftedBits[by&7], by>>3
 	for b, plane := range p {
-		for i, bits := range q[b] {
-			plane[i^across] = within[bits]
-		}
+		bulk.ShiftBits(plane, q[b], by)
 	}
 }
 
-// shiftedBits has each byte after each shift below 8.
-var shiftedBits = func() (shifted [8][256]byte) {
-	for by := range shifted {
-		for b := range 256 {
-			for bit := range 8 {
-				shifted[by][b] |= byte(b>>bit&1) << (bit ^ by)
-			}
-		}
-	}
-	return shifted
-}()
-
-// AddNibbleProducts is temporary.
-func AddNibbleProducts(table, left, right []byte, n int) {
-	columns := len(right) / (n / 2)
-	wide := make([]byte, n*columns)
-	for i := range n {
-		for c, b := range right[i/2*columns:][:columns] {
-			wide[i*columns+c] = subfield[b>>(i%2*4)&15]
-		}
-	}
-	bulk.AddProducts(table, left, wide, n)
-}
+func (p *Planes) lists() *[4][]byte { return (*[4][]byte)(p) }

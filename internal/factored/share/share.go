@@ -7,25 +7,16 @@
 package share
 
 import (
-	"slices"
-
 	"github.com/lanternwall/lanternwall/internal/factored/claim"
 	"github.com/lanternwall/lanternwall/internal/factored/gf"
 	"github.com/lanternwall/lanternwall/internal/submission"
 )
 
-// subfield has the byte that each nibble stands for. These sixteen bytes are closed under sums and
-// products. So are the weights then, and the share of a bit, which is a sum of weights, is a nibble.
-var subfield = func() (bytes [16]byte) {
-	const omega = 0x98
-	for n := 1; n < len(bytes); n++ {
-		bytes[n] = gf.Mul(bytes[n>>1], omega) ^ byte(n&1)
-	}
-	return bytes
-}()
-
 // Point returns a server's point of evaluation. Server 0 stands for the secret, which is at zero.
-func Point(server int) byte { return subfield[server] }
+//
+// The points are among the sixteen bytes that nibbles stand for, which are closed under sums and
+// products. So the weights are too, and the share of a bit, which is a sum of weights, is a nibble.
+func Point(server int) byte { return gf.FromNibble(byte(server)) }
 
 // Vanishing returns the value at a server of the monic polynomial that is zero at some others.
 func Vanishing(server int, roots ...int) byte {
@@ -64,13 +55,25 @@ var pairsOf = func() (pairs [submission.Servers][len(Keys{})]submission.Pair) {
 // Weights are a nibble for each of a server's pairs, in order.
 type Weights [len(Keys{})]byte
 
-// WeightsOf returns f_T(j)·jⁿ for each of server j's pairs. With n = 0 they make shares. With 1 and
+// WeightsOf returns f_T(j)·Point(j)ⁿ for each of server j's pairs. With n = 0 they make shares. With 1 and
 // 2 they make a sharing of zero of degree four.
-func WeightsOf(server, n int) *Weights {
-	var w Weights
+func WeightsOf(server, n int) *Weights { return &weights[server-1][n] }
+
+var weights = func() (all [submission.Servers][3]Weights) {
+	for i := range all {
+		for n := range all[i] {
+			all[i][n] = newWeights(i+1, n)
+		}
+	}
+	return all
+}()
+
+func newWeights(server, n int) (w Weights) {
 	for i, pair := range pairsOf[server-1] {
 		weight := gf.Mul(Weight(pair, server), Vanishing(server, make([]int, n)...))
-		w[i] = byte(slices.Index(subfield[:], weight))
+		for gf.FromNibble(w[i]) != weight {
+			w[i]++
+		}
 	}
-	return &w
+	return w
 }

@@ -80,7 +80,7 @@ func TestSharesOpenToWhatTheClientMeant(t *testing.T) {
 			shifted.AddBits(bits)
 			shifted.AddNibbles(nibbles, by%2)
 			for i, n := range nibbles {
-				if subfield[n>>(by%2*4)] != bits[i] {
+				if gf.FromNibble(n>>(by%2*4)) != bits[i] {
 					t.Fatalf("the nibble %#x is not the byte %#x", n, bits[i])
 				}
 			}
@@ -92,6 +92,10 @@ func TestSharesOpenToWhatTheClientMeant(t *testing.T) {
 }
 
 func TestThePointsAreInASubfield(t *testing.T) {
+	var subfield [16]byte
+	for n := range subfield {
+		subfield[n] = Point(n)
+	}
 	for i, a := range subfield {
 		for j, b := range subfield {
 			if a^b != subfield[i^j] || !slices.Contains(subfield[:], gf.Mul(a, b)) || a == b && i != j {

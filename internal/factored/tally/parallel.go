@@ -12,7 +12,7 @@ func itemAt(list []byte, i, size int) []byte { return list[i*size : (i+1)*size :
 
 const (
 	// batch is how many clients a core takes at a time.
-	batch = 128
+	batch = 256
 	// maxWorkers bounds memory: each worker holds one sheet, or a batch's factors.
 	maxWorkers = 16
 )

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/factored/share"
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 func xor(a, b []byte) []byte {
@@ -165,6 +166,7 @@ func pieces(v Reveal) (name, int) {
 // posts can be dealt to other clients by changing only streams that those two lack, and then every
 // claim, share and product share is the same as before: the gauge's and the widening's too.
 func TestTrapTwoServersCannotTellWhoPosted(t *testing.T) {
+	slowtest.Mark(t)
 	for pair := range submission.Pair(submission.Pairs) {
 		w := newTestCluster(t, byte(pair), &table.Shape{Width: 16, Room: 10, Slice: 4})
 		w.g = 2 << (pair % 3)

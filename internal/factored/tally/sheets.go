@@ -7,7 +7,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/factored/bulk"
 	"github.com/lanternwall/lanternwall/internal/factored/gf"
 	"github.com/lanternwall/lanternwall/internal/factored/reveal"
-	"github.com/lanternwall/lanternwall/internal/factored/share"
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 )
 
@@ -113,7 +112,7 @@ func (m *multiplier) fill(from, to int, load loader) {
 // addSheet adds the batch's products to sheet n.
 func (m *multiplier) addSheet(sheet []byte, n int) {
 	left, right := m.left[n%len(m.left)], m.right[n/len(m.left)]
-	share.AddNibbleProducts(sheet, left[:m.n*m.rows], right[:m.n/2*m.cells], m.n)
+	bulk.AddNibbleProducts(sheet, left[:m.n*m.rows], right[:m.n/2*m.cells], m.n)
 }
 
 type sheetsCheck struct {

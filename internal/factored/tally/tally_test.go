@@ -20,7 +20,7 @@ func TestHonestRoundsPublish(t *testing.T) {
 		shape             *table.Shape
 		clients, posts, g int
 	}{
-		{table.Small, 1, 0, 1}, {table.Small, 1, 1, 1}, {roomy, 100, 0, 1}, {roomy, batch + 1, batch + 1, 1},
+		{table.Small, 1, 0, 1}, {table.Small, 1, 1, 1}, {roomy, 100, 0, 1}, {roomy, batch + 1, 150, 1},
 		{table.Standard, 70, 33, 1}, {table.Small, 40, 40, 4}, {table.Small, 81, 45, 16},
 	} {
 		w := newTestCluster(t, byte(seed), c.shape)
@@ -33,6 +33,7 @@ func TestHonestRoundsPublish(t *testing.T) {
 // Each result must be what a plain reading of the protocol gives, and so must the convicted be left
 // out of every slice.
 func TestEveryNumberOfSheetsAgainstThePlainReference(t *testing.T) {
+	slowtest.Mark(t)
 	for g := 2; g <= table.MaxSheets; g *= 2 {
 		w := newTestCluster(t, byte(g), table.Small)
 		w.g, w.hasty = g, g > 64
@@ -204,8 +205,8 @@ func TestTrapNoSheetsOfPartOfTheCrowd(t *testing.T) {
 // The cores share one copy of the G sheets, and nothing is allocated for each client.
 func TestMemory(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
-	const clients, g = 8 * batch, 1024
-	w := newTestCluster(t, 1, &table.Shape{Width: 32, Room: 1, Slice: clients})
+	const clients, g = 8 * batch, 256
+	w := newTestCluster(t, 1, &table.Shape{Width: 128, Room: 1, Slice: clients})
 	w.crowd(clients, 0)
 	a := w.round(1).Audit(Coin{})
 	wide := a.Crowd(nil).WidenTo(g)
@@ -218,7 +219,7 @@ func TestMemory(t *testing.T) {
 	wide.Add(0, public)
 	runtime.ReadMemStats(&after)
 	objects, size := after.Mallocs-before.Mallocs, after.TotalAlloc-before.TotalAlloc
-	if most := 2 * uint64(w.shape.SheetsSize(g)); size > most || objects > 2*clients {
+	if most := 2 * uint64(w.shape.SheetsSize(g)); size > most || objects > clients {
 		t.Errorf("it allocated %d objects, of %d bytes", objects, size)
 	}
 }
