@@ -13,12 +13,9 @@ import (
 
 // factored forges factored tables. Factors are masked by XOR, so a bit that is flipped in a claim
 // is flipped in the secret.
-type factored struct {
-	*roundAttack
-	width table.Width
-}
+type factored struct{ *roundAttack }
 
-func forgeFactored(f *roundAttack) tableForger { return factored{f, table.Width(f.terms.Capacity)} }
+func forgeFactored(f *roundAttack) tableForger { return factored{f} }
 
 // The masked field elements that follow a client's text are its tag, the tag's cube, the products
 // of its triples, and K.
@@ -28,7 +25,7 @@ const (
 )
 
 func (f factored) malformed() *submission.Draft {
-	if f.Kind == "cancel" { // two well-formed posts under one tag, which would vanish from the table of tags
+	if f.Kind == "cancel" { // two well-formed posts under one tag, which would vanish from the sheet
 		return f.tagged(f.newDraft(), gf.Element(f.groupRand.Uint64()))
 	}
 	d := f.honest(f.post())
@@ -36,7 +33,7 @@ func (f factored) malformed() *submission.Draft {
 	corrupt := func(element int) { masked[table.TextSize+element*gf.ElementSize+f.groupRand.IntN(gf.ElementSize)] ^= 1 }
 	more := func(posts int) {
 		for range posts {
-			f.width.Select(selectors, gf.Element(rand.Uint64()), 1)
+			table.Standard.Select(selectors, gf.Element(rand.Uint64()), 1)
 		}
 	}
 	switch f.Kind {
@@ -60,14 +57,14 @@ func (f factored) malformed() *submission.Draft {
 	return d
 }
 
-// jam gives the members of a group different tags that name the same cells.
+// jam gives the members of a group different tags that name the same cells, and the same sheet.
 func (f factored) jam(choose func(cells int) int) *submission.Draft {
-	var tag gf.Element
+	var cells [table.AllLanes]int
 	for lane := range table.Lanes {
-		spare := f.IndexInGroup >> lane & 1 * int(table.MaxWidth) // no cell's number has this bit
-		tag |= gf.Element(choose(int(f.width))|spare) << (16 * lane)
+		cells[lane] = choose(table.Standard.Width)
 	}
-	return f.tagged(f.newDraft(), tag)
+	const firstSpareBit = 57 // it and those above it name no cell
+	return f.tagged(f.newDraft(), table.Standard.Tag(cells)|gf.Element(f.IndexInGroup)<<firstSpareBit)
 }
 
 // split signs two headers over the same seeds. The victims can open only their packets of the
@@ -93,6 +90,6 @@ func (factored) rebind(*submission.Draft) {}
 // tagged fills a draft with a new, well-formed post under a chosen tag.
 func (f factored) tagged(d *submission.Draft, tag gf.Element) *submission.Draft {
 	text := table.TextOf(f.post())
-	d.Header.Claim = claim.New(claim.OfDraft(d), f.width, tag, &text)
+	d.Header.Claim = claim.New(claim.OfDraft(d), table.Standard, tag, &text)
 	return d
 }

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/factored/tally"
+	"github.com/lanternwall/lanternwall/internal/factored"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/server"
@@ -52,7 +52,7 @@ func withFaults(config server.Config) server.Config {
 	}
 	config.WrapSubmit = func(submit func([]byte)) func([]byte) {
 		return func(raw []byte) {
-			e, ok := must.Get(ledger.Parse(config.Federation, raw)).Statement.(ledger.CommitTexts)
+			e, ok := must.Get(ledger.Parse(config.Federation, raw)).Statement.(ledger.Commit)
 			if ok && lie.on(home) {
 				e.Hash[0]++
 				raw = ledger.Sign(config.Federation, config.Key, e)
@@ -76,8 +76,8 @@ func (c faultyConn) wait(f fault) {
 
 func (c faultyConn) Send(m wire.Message) error {
 	switch m := m.(type) {
-	case *wire.Share:
-		if int(m.Step) >= tally.Texts.ProductShareStep() {
+	case *wire.Share, *wire.Product:
+		if share, ok := m.(*wire.Share); !ok || share.Step > factored.StepTests { // it follows the verdict
 			c.wait(delayTexts)
 			if lie.on(c.home) {
 				return nil

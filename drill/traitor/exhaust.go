@@ -62,6 +62,10 @@ func (t *traitor) exhaust(ctx context.Context, peer int) {
 	run(1, func(conn wire.Conn, _ uint32) bool { return call(conn, t.blocksRequest(peer)) })
 	// Each of these two subscriptions ends the other, which then has the whole feed sent again.
 	run(2, func(conn wire.Conn, _ uint32) bool { return call(conn, &wire.Subscribe{Round: t.liveRounds()[1]}) })
+	// So does each of these, for product shares that may have to be made again.
+	run(2, func(conn wire.Conn, i uint32) bool {
+		return call(conn, &wire.WantProducts{Round: t.liveRounds()[1], First: i % 3, Count: 1})
+	})
 	run(4, func(conn wire.Conn, i uint32) bool {
 		request := &wire.WantHeld{Round: t.liveRounds()[1+i%2]}
 		for range receipt.MaxBucketSize {

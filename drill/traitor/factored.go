@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	tables "github.com/lanternwall/lanternwall/internal/factored"
 	"github.com/lanternwall/lanternwall/internal/factored/claim"
-	"github.com/lanternwall/lanternwall/internal/factored/gf"
 	"github.com/lanternwall/lanternwall/internal/factored/share"
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/factored/tally"
@@ -34,17 +34,22 @@ func newFactored(t *traitor) tableAttacks {
 
 // A roundState is what a traitor has learned and made in one round.
 type roundState struct {
-	shares        map[int]*share.Shares          // the true shares, by step
-	lies          [2]*pendingLie                 // by payload
+	participants  int                            // by the wrapped server's vote
+	coins         map[int]*share.Shares          // the true shares of checks' coins, by step
+	products      map[int]*share.Shares          // by reveal: its own true product share so far, and for the sheet everyone's
+	lies          map[int]*pendingLie            // by reveal
 	contributions map[int]*submission.Submission // forged, by the server that they name
 }
 
 // state returns a round's state, and forgets that of old rounds. The caller holds mu.
 func (f *factored) state(round uint64) *roundState {
 	if f.rounds[round] == nil {
-		f.rounds[round] = &roundState{shares: map[int]*share.Shares{}, contributions: map[int]*submission.Submission{}}
+		f.rounds[round] = &roundState{
+			coins: map[int]*share.Shares{}, products: map[int]*share.Shares{}, lies: map[int]*pendingLie{},
+			contributions: map[int]*submission.Submission{},
+		}
 		for old := range f.rounds {
-			if old+5 < round {
+			if old+4 < round {
 				delete(f.rounds, old)
 			}
 		}
@@ -52,42 +57,32 @@ func (f *factored) state(round uint64) *roundState {
 	return f.rounds[round]
 }
 
-var factoredSteps = tally.Steps(table.MinWidth)
+// These are the steps of a round with one slice.
+var (
+	firstCheckStep = tables.CheckStep(tables.PlaceSheet, tally.FirstCheck, tables.PartCoin)
+	factoredSteps  = tables.CheckStep(tables.PlaceSlice+1, tally.FirstCheck, tables.PartCoin)
+)
 
-func (*factored) steps() (all, texts int) { return len(factoredSteps), tally.Texts.ProductShareStep() }
-func (*factored) convicts(step uint8) bool {
-	return step == tally.StepClaims || step == tally.StepTests
+func (*factored) steps() (all, texts int) { return factoredSteps, firstCheckStep }
+func (*factored) convicts(step uint32) bool {
+	return step == tables.StepClaims || step == tables.StepTests
 }
 func (*factored) attachment([]byte, int) []byte { return nil }
 
-// payloadAt returns the payload whose product share is sent at a step, if there is one.
-func payloadAt(step uint8) (tally.Payload, bool) {
-	if int(step) == tally.Texts.ProductShareStep() {
-		return tally.Texts, true
-	}
-	return tally.Tags, int(step) == tally.Tags.ProductShareStep()
-}
-
-func isCheck(step uint8) bool {
-	_, productShare := payloadAt(step)
-	return !productShare && int(step) > tally.Tags.ProductShareStep()
-}
-
-// vanishing evaluates, at this server's point, the monic polynomial with the given roots.
-func (f *factored) vanishing(roots []int) byte {
-	value := byte(1)
-	for _, root := range roots {
-		value = gf.Mul(value, byte(f.self^root))
-	}
-	return value
-}
-
 func (f *factored) falseShare(round uint64, m *wire.Share, through []int) []byte {
-	degree := 2
-	if _, productShare := payloadAt(m.Step); productShare {
-		degree = 4
-	}
-	by, wrong := f.vanishing(through[:min(degree, len(through))]), slices.Clone(m.Bytes)
+	return f.offPolynomial(round, m.Bytes, through[:min(2, len(through))])
+}
+
+// falseChunk returns part of a false product share, which agrees with four honest servers' true ones.
+func (c *peerConn) falseChunk(m *wire.Product, server int) wire.Message {
+	through := c.t.honestFrom(server)
+	wrong := c.t.offPolynomial(c.round.Load(), m.Bytes, through[:min(4, len(through))])
+	return &wire.Product{Reveal: m.Reveal, Offset: m.Offset, Bytes: wrong}
+}
+
+// offPolynomial adds to a share the value of a polynomial that is zero at some servers.
+func (t *traitor) offPolynomial(round uint64, genuine []byte, roots []int) []byte {
+	by, wrong := share.Vanishing(t.self, roots...), slices.Clone(genuine)
 	for i := range wrong {
 		if round%2 == 0 || i == len(wrong)-1 {
 			wrong[i] ^= by
@@ -117,14 +112,11 @@ func (f *factored) rewrite(c *peerConn, kind string, m wire.Message) ([]wire.Mes
 		if h := header(m.Header); h.Client == receipt.Contributor(f.self) {
 			return f.contribute(c, kind, h, m)
 		}
-	case *wire.Share:
-		if payload, productShare := payloadAt(m.Step); productShare && kind == Lie {
-			return f.sendProductShare(c, payload)
+	case *wire.Product:
+		if kind == Lie {
+			return f.sendProductShare(c, m)
 		}
-		if kind == Pry {
-			return f.prompt(c, m), true
-		}
-	case *wire.BucketSignature:
+	case *wire.Share, *wire.BucketSignature:
 		if kind == Pry {
 			return f.prompt(c, m), true
 		}
@@ -136,13 +128,11 @@ func (f *factored) rewrite(c *peerConn, kind string, m wire.Message) ([]wire.Mes
 // Sending a share is how a server asks for its peer's share.
 func (f *factored) prompt(c *peerConn, m wire.Message) (messages []wire.Message) {
 	if !c.prompted.Swap(true) {
-		for step, s := range factoredSteps {
-			if isCheck(uint8(step)) {
-				messages = append(messages, &wire.Share{Step: uint8(step), Bytes: make([]byte, s.Fixed+s.PerClient)})
-			}
+		for step := firstCheckStep; step < factoredSteps; step++ {
+			messages = append(messages, &wire.Share{Step: uint32(step), Bytes: make([]byte, 8)})
 		}
 	}
-	if share, ok := m.(*wire.Share); ok && isCheck(share.Step) {
+	if share, ok := m.(*wire.Share); ok && firstCheckStep <= int(share.Step) && int(share.Step) < factoredSteps {
 		return messages // a second share of one step would end the feed
 	}
 	return append(messages, m)
@@ -191,7 +181,7 @@ func (f *factored) contribution(like *submission.Header, server int) *submission
 	if made[server] == nil {
 		d := submission.NewDraft(like.Federation, like.Round, receipt.Contributor(server))
 		post := record.Pad(record.Post{Text: fmt.Sprintf("smuggled in by server %d", f.self)})
-		claim.Encoder{Width: table.Width(terms.Capacity)}.Fill(d, &post)
+		claim.Encoder{Shape: table.Standard}.Fill(d, &post)
 		d.Header.Sign(f.config.Key.Identity)
 		made[server] = d.Seal(terms.SealingKeys)
 	}

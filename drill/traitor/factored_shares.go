@@ -5,7 +5,7 @@ import (
 	"crypto/rand"
 	"slices"
 
-	"github.com/lanternwall/lanternwall/internal/factored/claim"
+	tables "github.com/lanternwall/lanternwall/internal/factored"
 	"github.com/lanternwall/lanternwall/internal/factored/gf"
 	"github.com/lanternwall/lanternwall/internal/factored/reveal"
 	"github.com/lanternwall/lanternwall/internal/factored/share"
@@ -33,116 +33,151 @@ const (
 	strategies
 )
 
-// strategyFor rotates, so that each payload meets each strategy once in four rounds.
-func strategyFor(round uint64, p tally.Payload) strategy {
-	return strategy(round+2*uint64(p)) % strategies
+// strategyFor rotates, so that each reveal meets each strategy once in four rounds.
+func strategyFor(round uint64, number int) strategy {
+	return strategy(round+uint64(number)) % strategies
 }
 
 // A pendingLie is a false product share, which is ready once done is closed.
 type pendingLie struct {
+	sized chan struct{} // is closed first, once size is set
+	size  int           // 0 if the traitor could not work it out
 	done  chan struct{}
 	share []byte // nil if the round ended first
 }
 
-func (f *factored) observeShare(round uint64, from int, m *wire.Share) {
-	if from == f.self && m.Step == tally.StepCoin && strategyFor(round, tally.Tags) == noise && f.On(Lie) {
-		f.lieAbout(round, tally.Tags, [32]byte{}) // the round has closed, so the log takes hashes
+func (f *factored) observe(round uint64, from int, m wire.Message) {
+	if m, ok := m.(*wire.Share); ok && from == f.self && m.Step == tables.StepCoin && strategyFor(round, 0) == noise && f.On(Lie) {
+		f.lieAbout(round, 0) // the round has closed, so the log takes hashes
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	shares := f.state(round).shares
-	if shares[int(m.Step)] == nil {
-		shares[int(m.Step)] = new(share.Shares)
-	}
-	if received := &shares[int(m.Step)][from-1]; *received == nil {
-		*received = slices.Clone(m.Bytes)
-		f.changed.Broadcast()
+	defer f.changed.Broadcast()
+	switch m := m.(type) {
+	case *wire.Share:
+		if _, _, part, ok := tables.ParseStep(int(m.Step)); ok && part == tables.PartCoin {
+			extend(f.state(round).coins, int(m.Step), from, 0, m.Bytes)
+		}
+	case *wire.Product:
+		if f.On(Lie) && (from == f.self || m.Reveal == 0) {
+			extend(f.state(round).products, int(m.Reveal), from, int(m.Offset), m.Bytes)
+		}
 	}
 }
 
-// await returns the true shares of a step once there are enough, or false if ctx ends first.
-func (f *factored) await(
-	ctx context.Context, round uint64, step int, enough func(*share.Shares) bool,
-) (received share.Shares, ok bool) {
+// extend adds a chunk to what is known of a server's share, if it is the next.
+func extend(known map[int]*share.Shares, key, from, offset int, chunk []byte) {
+	if known[key] == nil {
+		known[key] = new(share.Shares)
+	}
+	if have := &known[key][from-1]; len(*have) == offset {
+		*have = append(*have, chunk...)
+	}
+}
+
+// await waits until found, which is called with a round's state under the lock, returns true. It reports
+// false if ctx ends first.
+func (f *factored) await(ctx context.Context, round uint64, found func(*roundState) bool) bool {
 	for {
 		f.mu.Lock()
-		more := f.changed.Next()
-		if shares := f.state(round).shares[step]; shares != nil {
-			received = *shares
-		}
+		more, ok := f.changed.Next(), found(f.state(round))
 		f.mu.Unlock()
-		if enough(&received) {
-			return received, true
+		if ok {
+			return true
 		}
 		select {
 		case <-more:
 		case <-ctx.Done():
-			return received, false
+			return false
 		}
 	}
+}
+
+// interpolate returns what some shares of a size give, or nil if there are fewer than that many.
+func interpolate(shares *share.Shares, size, many int) []byte {
+	if shares == nil || len(shares.Senders(size)) < many {
+		return nil
+	}
+	return shares.At(shares.Senders(size)[:many], 0)
 }
 
 // interceptStatement keeps the hash of a true product share out of the log, if the traitor lies
 // about that share.
 func (f *factored) interceptStatement(e ledger.Statement) bool {
 	switch e := e.(type) {
-	case ledger.CommitTags:
-		return f.On(Lie) && f.lieAbout(e.Round, tally.Tags, [32]byte{})
-	case ledger.CommitTexts:
-		return f.On(Lie) && f.lieAbout(e.Round, tally.Texts, e.Ballot)
+	case ledger.VerdictVote:
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.state(e.Round).participants = e.Verdict.Participants
+		f.changed.Broadcast()
+	case ledger.Commit:
+		return f.On(Lie) && f.lieAbout(e.Round, e.Reveal)
 	}
 	return false
 }
 
 // lieAbout starts to make a false product share, unless it has already, and submits the share's
 // hash when it is ready.
-func (f *factored) lieAbout(round uint64, p tally.Payload, ballot [32]byte) bool {
+func (f *factored) lieAbout(round uint64, number int) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.state(round).lies[p] != nil {
+	if f.state(round).lies[number] != nil {
 		return true
 	}
-	lie := &pendingLie{done: make(chan struct{})}
-	f.state(round).lies[p] = lie
+	lie := &pendingLie{sized: make(chan struct{}), done: make(chan struct{})}
+	f.state(round).lies[number] = lie
 	go func() {
 		defer close(lie.done)
 		ctx, cancel := context.WithTimeout(f.ctx, f.fed.Period)
 		defer cancel()
-		lie.share = f.falseProductShare(ctx, round, p)
-		if lie.share == nil {
+		v, place := f.outline(ctx, round, number)
+		if v != nil {
+			lie.size = v.Size()
+		}
+		if close(lie.sized); v == nil {
 			return
 		}
-		hash := f.table(round, p, len(lie.share)).Hash(f.self, lie.share)
-		f.log.signAndSubmit([]ledger.Statement{
-			tally.Tags:  ledger.CommitTags{Round: round, Hash: hash},
-			tally.Texts: ledger.CommitTexts{Round: round, Ballot: ballot, Hash: hash},
-		}[p])
+		if lie.share = f.falseProductShare(ctx, round, v, place); lie.share != nil {
+			f.log.signAndSubmit(ledger.Commit{Round: round, Reveal: number, Hash: v.Hash(f.self, lie.share)})
+		}
 	}()
 	return true
 }
 
-// table returns a table of size bytes, without its participants. That is enough to hash product
-// shares and to derive checks.
-func (f *factored) table(round uint64, p tally.Payload, size int) *tally.Table {
-	w := table.Width(size / p.Size() / table.Lanes)
-	return (&tally.Round{Federation: f.fed.ID(), Number: round, Width: w}).Audit(claim.Coin{}).Table(p, w, nil)
+// outline returns a reveal without its shares, or nil if ctx ends first. That is enough to hash
+// product shares and to derive checks.
+func (f *factored) outline(ctx context.Context, round uint64, number int) (tally.Reveal, tables.Place) {
+	r := &tally.Round{Federation: f.fed.ID(), Number: round, Shape: table.Standard}
+	if number == 0 {
+		return r.Outline(0).Sheet(), tables.PlaceSheet
+	}
+	var w *tally.Widening
+	if !f.await(ctx, round, func(s *roundState) bool {
+		if sheet := interpolate(s.products[0], r.Shape.SheetSize(), share.Quorum); sheet != nil && s.participants > 0 {
+			w = r.Outline(s.participants).Widen(sheet)
+		}
+		return w != nil
+	}) {
+		return nil, 0
+	}
+	if number > w.Slices() {
+		return w.Sheets(nil), tables.PlaceSheets
+	}
+	return w.Slice(number - 1), tables.PlaceOf(number, w.Slices())
 }
 
-func (f *factored) falseProductShare(ctx context.Context, round uint64, p tally.Payload) []byte {
-	chosen := strategyFor(round, p)
+func (f *factored) falseProductShare(ctx context.Context, round uint64, v tally.Reveal, place tables.Place) []byte {
+	chosen, productShare := strategyFor(round, v.Number()), make([]byte, v.Size())
 	if chosen == noise {
-		if w, ok := f.width(ctx, round, p); ok {
-			productShare := make([]byte, p.Size()*w.Cells())
-			rand.Read(productShare)
-			return productShare
-		}
+		rand.Read(productShare)
+		return productShare
 	}
-	received, ok := f.await(ctx, round, p.ProductShareStep(), func(s *share.Shares) bool { return s[f.self-1] != nil })
-	if !ok {
+	if !f.await(ctx, round, func(s *roundState) bool {
+		known := s.products[v.Number()]
+		return known != nil && len(known[f.self-1]) == v.Size() && copy(productShare, known[f.self-1]) > 0
+	}) {
 		return nil
 	}
-	productShare := slices.Clone(received[f.self-1])
-	t := f.table(round, p, len(productShare))
 	roots := f.honestFrom(f.honest[int(round/uint64(strategies))%len(f.honest)])
 	roots = roots[:min(4, len(roots))]
 	var checks []*reveal.Check
@@ -151,10 +186,11 @@ func (f *factored) falseProductShare(ctx context.Context, round uint64, p tally.
 	case rightTable:
 		roots[0] = 0
 	case blind:
-		checks = f.openedChecks(ctx, round, t)
+		checks = f.openedChecks(ctx, round, v, place)
 	}
-	by, miss := f.vanishing(roots), undetectableError(checks)
-	for row := range slices.Chunk(productShare, t.Width.Cells()) {
+	by, miss := share.Vanishing(f.self, roots...), undetectableError(checks)
+	unopened := v.Check(tally.FirstCheck, tally.Coin{}).Map()
+	for row := range slices.Chunk(productShare[:unopened.Cells*len(unopened.Gamma)], unopened.Cells) {
 		for cell, b := range miss {
 			row[cell] ^= gf.Mul(b, by)
 		}
@@ -162,37 +198,18 @@ func (f *factored) falseProductShare(ctx context.Context, round uint64, p tally.
 	return productShare
 }
 
-// width returns the width of a table without waiting for the server's own product share.
-func (f *factored) width(ctx context.Context, round uint64, p tally.Payload) (table.Width, bool) {
-	terms, ok := f.terms(round)
-	w := table.Width(terms.Capacity)
-	if !ok || p == tally.Tags {
-		return w, ok
-	}
-	size := tally.Tags.Size() * w.Cells()
-	enough := func(s *share.Shares) bool { return len(s.Senders(size)) >= share.Quorum }
-	received, ok := f.await(ctx, round, tally.Tags.ProductShareStep(), enough)
-	if !ok {
-		return 0, false
-	}
-	sum, ok := (&tally.Round{Width: w}).NewSum(claim.Coin{}, received.At(received.Senders(size)[:share.Quorum], 0))
-	if !ok {
-		return 0, false
-	}
-	return sum.Plan.Width, true
-}
-
 // openedChecks waits for the coin of the first check, which the honest servers open once their own
 // hashes are in the log. It returns the checks whose coins are known by then.
-func (f *factored) openedChecks(ctx context.Context, round uint64, t *tally.Table) (checks []*reveal.Check) {
-	const size = len(claim.Coin{})
+func (f *factored) openedChecks(ctx context.Context, round uint64, v tally.Reveal, place tables.Place) (checks []*reveal.Check) {
 	ctx, stop := context.WithTimeout(ctx, f.fed.Period/2)
 	defer stop()
 	for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
-		step, _, _ := t.Payload.CheckSteps(k)
-		enough := func(s *share.Shares) bool { return len(s.Senders(size)) >= 3 }
-		if received, ok := f.await(ctx, round, step, enough); ok {
-			checks = append(checks, t.Check(k, claim.Coin(received.At(received.Senders(size)[:3], 0))).Check)
+		var coin []byte
+		if f.await(ctx, round, func(s *roundState) bool {
+			coin = interpolate(s.coins[tables.CheckStep(place, k, tables.PartCoin)], tally.CoinSize, 3)
+			return coin != nil
+		}) {
+			checks = append(checks, v.Check(k, tally.Coin(coin)).Map())
 		}
 		stop()
 	}
@@ -227,20 +244,31 @@ func undetectableError(checks []*reveal.Check) []byte {
 	}
 }
 
-// sendProductShare returns the false product share that the traitor has committed to, if there is
-// one. In every third round two peers do not get it, so that they hold different evidence from the
-// rest.
-func (f *factored) sendProductShare(c *peerConn, p tally.Payload) ([]wire.Message, bool) {
+// sendProductShare keeps back the chunks of a true product share until the last, and then returns those of
+// the false one that the traitor has committed to, if there is one. In every third round two peers do not
+// get it, so that they hold different evidence from the rest.
+func (f *factored) sendProductShare(c *peerConn, m *wire.Product) (messages []wire.Message, handled bool) {
 	round := c.round.Load()
 	f.mu.Lock()
-	lie := f.state(round).lies[p]
+	lie := f.state(round).lies[int(m.Reveal)]
 	f.mu.Unlock()
 	if lie == nil {
 		return nil, false
 	}
-	<-lie.done
-	if lie.share == nil || round%3 == 0 && f.rank(c.peer, round) < 2 {
+	chunks := []wire.Product{*m}
+	if earlier := c.keptBack.Swap(nil); earlier != nil {
+		chunks = append(*earlier, *m)
+	}
+	if <-lie.sized; int(m.Offset)+len(m.Bytes) < lie.size {
+		c.keptBack.Store(&chunks)
 		return nil, true
 	}
-	return list(&wire.Share{Step: uint8(p.ProductShareStep()), Bytes: lie.share}), true
+	if <-lie.done; lie.share == nil || round%3 == 0 && f.rank(c.peer, round) < 2 {
+		return nil, true
+	}
+	for _, chunk := range chunks {
+		chunk.Bytes = lie.share[chunk.Offset:][:len(chunk.Bytes)]
+		messages = append(messages, &chunk)
+	}
+	return messages, true
 }

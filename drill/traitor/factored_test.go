@@ -17,8 +17,7 @@ func TestSixServersAgreeOnAFalsePoint(t *testing.T) {
 		p[i] = []byte{0}
 	}
 	for _, liar := range []int{3, 4} {
-		traitor := link(liar, 1).t
-		p[liar-1] = newFactored(traitor).falseShare(0, &wire.Share{Step: uint8(tally.Tags.ProductShareStep()), Bytes: p[liar-1]}, traitor.honest)
+		p[liar-1] = link(liar, 1).falseChunk(&wire.Product{Bytes: p[liar-1]}, 1).(*wire.Product).Bytes
 	}
 	if five := []int{1, 2, 3, 4, 5}; !p.Fits([]int{6}, five) || bytes.Equal(p.At(five, 0), []byte{0}) {
 		t.Error("the lies are not on a wrong quartic through four honest points")
@@ -27,8 +26,9 @@ func TestSixServersAgreeOnAFalsePoint(t *testing.T) {
 
 func TestEarlierChecksAreBlindToAnErrorAndTheNextIsNot(t *testing.T) {
 	var checks []*reveal.Check
+	sheet := (&tally.Round{Shape: table.Standard}).Outline(0).Sheet()
 	for k := range tally.Checks + 1 {
-		next, wrong := reveal.NewCheck([32]byte{byte(k)}, table.MinWidth.Cells(), 1), make([]byte, table.MinWidth.Cells())
+		next, wrong := sheet.Check(tally.FirstCheck, tally.Coin{byte(k)}).Map(), make([]byte, sheet.Size())
 		copy(wrong, undetectableError(checks))
 		for i, check := range checks {
 			if check.Sketch(wrong) != 0 {

@@ -19,11 +19,13 @@ type peerConn struct {
 	t    *traitor
 	peer int
 
-	round           atomic.Uint64 // the round that the peer last asked about
-	replies         atomic.Int32  // parts of submissions sent since the peer's last WantHeld
-	prompted        atomic.Bool   // this feed has asked for shares that its round does not yet allow
-	subscribedRound atomic.Uint64 // the round whose feed the wrapped server last asked for
-	gotForward      atomic.Bool   // the peer has sent a forward on this connection
+	round      atomic.Uint64 // the round that the peer last asked about
+	replies    atomic.Int32  // parts of submissions sent since the peer's last WantHeld
+	prompted   atomic.Bool   // this feed has asked for shares that its round does not yet allow
+	askedRound atomic.Uint64 // the round whose shares the wrapped server last asked for
+	gotForward atomic.Bool   // the peer has sent a forward on this connection
+
+	keptBack atomic.Pointer[[]wire.Product] // the chunks of a product share whose lie is not ready
 }
 
 func (c *peerConn) Receive(limit int) (wire.Message, error) {
@@ -35,8 +37,11 @@ func (c *peerConn) Receive(limit int) (wire.Message, error) {
 	case *wire.Subscribe:
 		c.round.Store(m.Round)
 		c.prompted.Store(false)
-	case *wire.Share:
-		c.t.tables.observeShare(c.subscribedRound.Load(), c.peer, m)
+	case *wire.Share, *wire.Product:
+		c.t.tables.observe(c.askedRound.Load(), c.peer, m)
+	case *wire.WantProducts:
+		c.round.Store(m.Round)
+		c.keptBack.Store(nil)
 	case *wire.WantBucket:
 		c.round.Store(m.Round)
 	case *wire.WantHeld:
@@ -67,12 +72,14 @@ var rewriters = []struct {
 func (c *peerConn) Send(m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Subscribe:
-		c.subscribedRound.Store(m.Round)
+		c.askedRound.Store(m.Round)
 		if m.Round > c.t.newestRound.Load() {
 			c.t.newestRound.Store(m.Round)
 		}
-	case *wire.Share:
-		c.t.tables.observeShare(c.round.Load(), c.t.self, m)
+	case *wire.WantProducts:
+		c.askedRound.Store(m.Round)
+	case *wire.Share, *wire.Product:
+		c.t.tables.observe(c.round.Load(), c.t.self, m)
 	}
 	if c.t.Keys[c.peer] != nil {
 		return c.Conn.Send(m)
@@ -132,6 +139,8 @@ func (c *peerConn) lie(m wire.Message) []wire.Message {
 	switch m := m.(type) {
 	case *wire.Share:
 		return list(c.falseShare(m, c.t.honest[0]))
+	case *wire.Product:
+		return list(c.falseChunk(m, c.t.honest[0]))
 	case *wire.BucketSignature:
 		return list(&wire.BucketSignature{Bucket: m.Bucket, Signature: flipLastBit(m.Signature)})
 	case *wire.Cosignature:
@@ -158,7 +167,9 @@ func (c *peerConn) equivocate(m wire.Message) []wire.Message {
 	switch m := m.(type) {
 	case *wire.Share:
 		steps, _ := c.t.tables.steps()
-		lie, misplaced = c.falseShare(m, c.peer), &wire.Share{Step: (m.Step + 1) % uint8(steps), Bytes: m.Bytes}
+		lie, misplaced = c.falseShare(m, c.peer), &wire.Share{Step: (m.Step + 1) % uint32(steps), Bytes: m.Bytes}
+	case *wire.Product:
+		lie, misplaced = c.falseChunk(m, c.peer), &wire.Product{Reveal: m.Reveal + 1, Offset: m.Offset, Bytes: m.Bytes}
 	case *wire.BucketSignature:
 		lie, misplaced = c.lie(m)[0], &wire.BucketSignature{Bucket: m.Bucket ^ 1, Signature: m.Signature}
 	case *wire.Cosignature:
@@ -196,7 +207,7 @@ func (c *peerConn) withhold(m wire.Message) []wire.Message {
 		if c.round.Load()%2 == 0 { // in odd rounds the signature makes peers expect the bucket's sum
 			return nil
 		}
-	case *wire.Share, *wire.Cosignature, *wire.Round:
+	case *wire.Share, *wire.Product, *wire.Cosignature, *wire.Round:
 		return nil
 	}
 	return list(m)

@@ -59,6 +59,9 @@ func (t *traitor) pry(ctx context.Context, peer int) {
 			t.withPeer(ctx, peer, nil, func(conn wire.Conn) { call(conn, &wire.Subscribe{Round: round}) })
 		})
 		calls.Go(func() {
+			t.withPeer(ctx, peer, nil, func(conn wire.Conn) { call(conn, &wire.WantProducts{Round: round, Count: 1 << 20}) })
+		})
+		calls.Go(func() {
 			t.withPeer(ctx, peer, nil, func(conn wire.Conn) {
 				ok := call(conn, &wire.WantSum{Round: round}) && call(conn, &wire.WantRounds{From: round})
 				for bucket := uint32(0); ok && bucket < 4; bucket++ {
@@ -82,7 +85,7 @@ func (t *traitor) pry(ctx context.Context, peer int) {
 	}
 	t.withPeer(ctx, peer, nil, func(conn wire.Conn) {
 		_, texts := t.tables.steps()
-		call(conn, &wire.Share{Step: uint8(texts), Bytes: make([]byte, 168)})
+		call(conn, &wire.Share{Step: uint32(texts), Bytes: make([]byte, 168)})
 	})
 	calls.Wait()
 	<-ctx.Done()

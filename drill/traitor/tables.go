@@ -10,10 +10,10 @@ import (
 
 // tableAttacks is the part of a traitor that depends on the kind of table.
 type tableAttacks interface {
-	// steps returns how many steps have shares, and the step that opens the texts.
+	// steps returns how many steps have shares, and one that follows the verdict.
 	steps() (all, texts int)
 	// convicts reports whether what is opened at a step can convict a client.
-	convicts(step uint8) bool
+	convicts(step uint32) bool
 	// falseShare moves a share onto a wrong polynomial. That polynomial still passes through the
 	// shares of as many honest servers as it can, taken from the start of through. Both colluders
 	// use the same polynomial. In odd rounds only the end of the share is wrong.
@@ -27,8 +27,9 @@ type tableAttacks interface {
 	// the header to match, under the old signature.
 	falsify(part *wire.Forward, server int, thorough bool)
 
-	// observeShare is called with each true share that the wrapped server sends or receives.
-	observeShare(round uint64, from int, m *wire.Share)
+	// observe is called with each true share, or part of a product share, that the wrapped server
+	// sends or receives.
+	observe(round uint64, from int, m wire.Message)
 	// rewrite and interceptStatement see a message, under one kind of attack, or a statement before
 	// the common code does. They report whether they have handled it.
 	rewrite(c *peerConn, kind string, m wire.Message) ([]wire.Message, bool)

@@ -23,7 +23,7 @@ func newWhole(t *traitor) tableAttacks { return whole{t} }
 
 func (whole) steps() (all, texts int) { return int(tally.Steps), int(tally.Texts) }
 
-func (whole) convicts(step uint8) bool {
+func (whole) convicts(step uint32) bool {
 	return tally.Claims <= tally.Step(step) && tally.Step(step) <= tally.Singles
 }
 
@@ -69,7 +69,7 @@ func (whole) falsify(part *wire.Forward, server int, thorough bool) {
 	}
 }
 
-func (whole) observeShare(uint64, int, *wire.Share)    {}
+func (whole) observe(uint64, int, wire.Message)        {}
 func (whole) interceptStatement(ledger.Statement) bool { return false }
 
 // rewrite deals with the sums of buckets, which are sent as parts with no header.

@@ -242,22 +242,12 @@ func (w *Workload) Periods(n int) time.Duration { return time.Duration(n) * w.Pe
 // Length is how long new posts are handed out.
 func (w *Workload) Length() time.Duration { return w.Periods(len(w.Posts)) }
 
-// FirstCapacity is the capacity in the terms of the run's first rounds. A factored table's is rounded
-// up, and has room for every client.
+// FirstCapacity is the capacity in the terms of the run's first rounds. Those of factored tables have none.
 func (w *Workload) FirstCapacity() int {
 	if w.Tables == federation.Factored {
-		return max((&federation.Federation{Capacity: w.Capacity}).LeastWidth(), federation.WidthForMembers(w.TotalClients()))
+		return 0
 	}
 	return w.Capacity
-}
-
-// PostsSizedFor returns how many posts a table is sized for, given the capacity in its terms. The
-// capacity of a factored table is its width.
-func (w *Workload) PostsSizedFor(capacity int) int {
-	if w.Tables == federation.Factored {
-		return federation.PostsPerWidth * capacity
-	}
-	return capacity
 }
 
 // RTT is the round trip between servers.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/internal/withhold"
@@ -32,6 +33,7 @@ type Config struct {
 	WrapOrder  func(peer int, conn net.Conn) net.Conn
 	WrapClient func(key ed25519.PublicKey, conn wire.Conn) wire.Conn
 	WrapWeb    func(http.Handler) http.Handler
+	WrapKind   func(round.Kind) round.Kind
 	WrapSubmit func(submit func(statement []byte)) func(statement []byte)
 }
 
@@ -47,6 +49,7 @@ func Load(dir string) (Config, error) {
 		WrapClient: func(_ ed25519.PublicKey, conn wire.Conn) wire.Conn { return conn },
 		WrapWeb:    func(h http.Handler) http.Handler { return h },
 		WrapOrder:  func(_ int, conn net.Conn) net.Conn { return conn },
+		WrapKind:   func(kind round.Kind) round.Kind { return kind },
 		WrapSubmit: func(submit func([]byte)) func([]byte) { return submit },
 	}, err
 }

@@ -7,17 +7,19 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/factored/claim"
+	"github.com/lanternwall/lanternwall/internal/factored"
 	"github.com/lanternwall/lanternwall/internal/factored/gf"
+	revealing "github.com/lanternwall/lanternwall/internal/factored/reveal"
+	"github.com/lanternwall/lanternwall/internal/factored/share"
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/factored/tally"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -38,14 +40,59 @@ type factoredCluster struct {
 
 type shareID struct{ from, step int }
 
-var payloads = []tally.Payload{tally.Tags, tally.Texts}
+// A small round that is widened has three reveals.
+const (
+	sheet = iota
+	slice
+	sheets
+)
 
+var revealNames = []string{sheet: "sheet", slice: "slice", sheets: "sheets"}
+
+// productStep numbers the product shares on from the steps of the feed, so that tests can treat both alike.
+func productStep(reveal int) int {
+	return factored.CheckStep(factored.PlaceSlice+1, tally.FirstCheck, factored.PartCoin) + reveal
+}
+
+func checkSteps(reveal, k int) (coin, blinded, sketch int) {
+	coin = factored.CheckStep(factored.PlaceOf(reveal, 1), k, factored.PartCoin)
+	return coin, coin + 1, coin + 2
+}
+
+// asShare returns a share as it is, and a product share under its [productStep].
+func asShare(m wire.Message) (_ *wire.Share, ok bool) {
+	if m, ok := m.(*wire.Product); ok {
+		return &wire.Share{Step: uint32(productStep(int(m.Reveal))), Bytes: m.Bytes}, true
+	}
+	s, ok := m.(*wire.Share)
+	return s, ok
+}
+
+// widenedAbove returns factored tables that are widened for few posts, and send each product share in one piece.
+func widenedAbove(posts int) round.Kind {
+	kind := factored.Standard
+	kind.WidenAbove, kind.Chunk = posts, kind.Shape.SheetsSize(2)
+	return kind
+}
+
+// revealsOf returns a crowd's three reveals.
+func revealsOf(c *tally.Crowd, w *tally.Widening, load func(int) ([]byte, error)) []tally.Reveal {
+	return []tally.Reveal{c.Sheet(), w.Slice(0), w.Sheets(load)}
+}
+
+// outline returns what anyone can work out of a reveal.
+func (g *testCluster) outline(number uint64, participants, reveal int) tally.Reveal {
+	c := (&tally.Round{Federation: g.fed.ID(), Number: number, Shape: table.Standard}).Outline(participants)
+	return revealsOf(c, c.WidenTo(2), nil)[reveal]
+}
+
+// startFactoredCluster starts a cluster that widens every round with two posts or more.
 func startFactoredCluster(t *testing.T) *factoredCluster {
 	t.Parallel()
 	rules := federation.Federation{Period: 2 * time.Second, Tables: federation.Factored, Capacity: 10, MinCrowd: 1}
 	g := &factoredCluster{testCluster: createClusterWith(t, rules), released: map[shareID][]byte{}}
 	g.intercept = func(from, to int, m wire.Message) wire.Message {
-		s, ok := m.(*wire.Share)
+		s, ok := asShare(m)
 		if !ok {
 			return m
 		}
@@ -53,10 +100,13 @@ func startFactoredCluster(t *testing.T) *factoredCluster {
 		if g.alterShare == nil {
 			return m
 		}
-		if share := g.alterShare(from, to, int(s.Step), slices.Clone(s.Bytes)); share != nil {
-			return &wire.Share{Step: s.Step, Bytes: share}
+		altered := g.alterShare(from, to, int(s.Step), slices.Clone(s.Bytes))
+		if altered == nil {
+			return nil
+		} else if m, ok := m.(*wire.Product); ok {
+			return &wire.Product{Reveal: m.Reveal, Bytes: altered}
 		}
-		return nil
+		return &wire.Share{Step: s.Step, Bytes: altered}
 	}
 	g.adjust = func(_ context.Context, n int, config server.Config) server.Config {
 		wrap := config.WrapSubmit
@@ -64,11 +114,25 @@ func startFactoredCluster(t *testing.T) *factoredCluster {
 			g.update(func() { g.submitters[n] = submit })
 			return wrap(submit)
 		}
+		config.WrapKind = func(round.Kind) round.Kind { return widenedAbove(1) }
 		return config
 	}
 	g.start(allServers...)
 	g.waitForAllKeys()
 	return g
+}
+
+// eachReveal runs a test for each reveal of a round with the posts "one" and "two".
+func eachReveal(t *testing.T, test func(t *testing.T, g *factoredCluster, reveal int)) {
+	t.Parallel()
+	for reveal, name := range revealNames {
+		t.Run(name, func(t *testing.T) {
+			g := startFactoredCluster(t)
+			g.submit("one")
+			g.submit("two")
+			test(t, g, reveal)
+		})
+	}
 }
 
 // submit has a new client send a post, or nothing.
@@ -94,20 +158,17 @@ func (g *testCluster) awaitContributions(n int, saved *submission.Header) {
 }
 
 // commitFalsely has a liar put in the log the hash of a product share that it has changed.
-func (g *factoredCluster) commitFalsely(liar int, number uint64, p tally.Payload, change func(productShare []byte)) {
+func (g *factoredCluster) commitFalsely(liar int, number uint64, reveal int, change func(productShare []byte)) {
 	var productShare []byte
-	var ballot [32]byte
 	g.waitUntil("the liar has its product share", func() bool {
-		g.update(func() { productShare = slices.Clone(g.released[shareID{liar, p.ProductShareStep()}]) })
-		return productShare != nil && (p == tally.Tags || len(submitted(g.testCluster, func(e ledger.CommitTexts) bool { ballot = e.Ballot; return true })) > 0)
+		g.update(func() { productShare = slices.Clone(g.released[shareID{liar, productStep(reveal)}]) })
+		return productShare != nil
 	})
 	change(productShare)
-	r := &tally.Round{Federation: g.fed.ID(), Number: number, Width: table.MinWidth}
-	hash := r.Audit(claim.Coin{}).Table(p, table.Width(len(productShare)/p.Size()/table.Lanes), nil).Hash(liar, productShare)
-	statements := []ledger.Statement{tally.Tags: ledger.CommitTags{Round: number, Hash: hash}, tally.Texts: ledger.CommitTexts{Round: number, Ballot: ballot, Hash: hash}}
+	statement := ledger.Commit{Round: number, Reveal: reveal, Hash: g.outline(number, 2, reveal).Hash(liar, productShare)}
 	var submit func([]byte)
 	g.update(func() { submit = g.submitters[liar] })
-	submit(ledger.Sign(g.fed, g.Secrets.Key(liar), statements[p]))
+	submit(ledger.Sign(g.fed, g.Secrets.Key(liar), statement))
 }
 
 // inject adds a share to what a liar tells each of its peers.
@@ -116,7 +177,7 @@ func (g *factoredCluster) inject(liar int, number uint64, step int, share []byte
 		var conn wire.Conn
 		g.update(func() { conn = g.subscriptions[subscription{peer, liar, number}] })
 		if conn != nil {
-			conn.Send(&wire.Share{Step: uint8(step), Bytes: share})
+			conn.Send(&wire.Share{Step: uint32(step), Bytes: share})
 		}
 	}
 }
@@ -141,11 +202,10 @@ func (g *factoredCluster) accused(n int) (servers []int) {
 	return servers
 }
 
-// commitment reports whether a statement is the hash of a product share of that table.
-func commitment(e ledger.Signed, p tally.Payload) bool {
-	_, tags := e.Statement.(ledger.CommitTags)
-	_, texts := e.Statement.(ledger.CommitTexts)
-	return p == tally.Tags && tags || p == tally.Texts && texts
+// commitment reports whether a statement is the hash of a product share of one of some reveals.
+func commitment(e ledger.Signed, reveals ...int) bool {
+	c, ok := e.Statement.(ledger.Commit)
+	return ok && slices.Contains(reveals, c.Reveal)
 }
 
 func TestFactoredRoundConvictsAndPublishes(t *testing.T) {
@@ -166,6 +226,9 @@ func TestFactoredRoundConvictsAndPublishes(t *testing.T) {
 	g.stop(6, 7) // five productShares always need a check
 	g.submit("with five")
 	wantPosts(t, g.waitPublished(g.closeRound()), "with five")
+	g.submit("five")
+	g.submit("widen")
+	wantPosts(t, g.waitPublished(g.closeRound()), "five", "widen")
 	for n := 1; n <= 5; n++ {
 		if accused := g.accused(n); accused != nil {
 			t.Errorf("server %d names %v", n, accused)
@@ -178,8 +241,8 @@ func TestTrapNoTableIsRevealedForTooSmallACrowd(t *testing.T) {
 	slowtest.Mark(t)
 	g := startFactoredCluster(t)
 	g.submitMalformed()
-	if round := g.finishRound(); round.Outcome != record.TooFew || len(g.releasers(tally.Tags.ProductShareStep())) > 0 {
-		t.Errorf("the round is %v, and %v released their product shares", round.Outcome, g.releasers(tally.Tags.ProductShareStep()))
+	if round := g.finishRound(); round.Outcome != record.TooFew || len(g.releasers(productStep(sheet))) > 0 {
+		t.Errorf("the round is %v, and %v released their product shares", round.Outcome, g.releasers(productStep(sheet)))
 	}
 }
 
@@ -200,21 +263,22 @@ func TestFactoredRoundResumesAtEveryStep(t *testing.T) {
 	slowtest.Mark(t)
 	g := startFactoredCluster(t)
 	g.submit("resumed")
+	g.submit("widened")
 	g.submitMalformed()
-	steps := []int{tally.StepCoin, tally.StepClaims, tally.StepTests}
-	for _, p := range payloads {
-		coin, blinded, truth := p.CheckSteps(5)
-		steps = append(steps, p.ProductShareStep(), coin, blinded, truth)
+	steps := []int{factored.StepCoin, factored.StepClaims, factored.StepTests}
+	for reveal := range revealNames {
+		coin, blinded, truth := checkSteps(reveal, 5)
+		steps = append(steps, productStep(reveal), coin, blinded, truth)
 	}
 	var number uint64
 	for i, stuck := range steps {
 		g.update(func() {
 			clear(g.released)
 			g.holdBack = func(e ledger.Signed) bool {
-				return e.From >= 6 && (commitment(e, tally.Tags) || commitment(e, tally.Texts))
+				return e.From >= 6 && commitment(e, sheet, slice, sheets)
 			}
 			g.alterShare = func(from, _, step int, share []byte) []byte {
-				if step == stuck || from >= 6 && step > tally.StepTests {
+				if step == stuck || from >= 6 && step > factored.StepTests {
 					return nil
 				}
 				return share
@@ -230,7 +294,7 @@ func TestFactoredRoundResumesAtEveryStep(t *testing.T) {
 	}
 	g.update(func() { g.alterShare = nil })
 	g.start(1, 2, 3, 4, 5)
-	wantPosts(t, g.waitPublished(number), "resumed")
+	wantPosts(t, g.waitPublished(number), "resumed", "widened")
 }
 
 func TestTrapNothingIsOpenedWithoutThreeContributions(t *testing.T) {
@@ -253,8 +317,8 @@ func TestTrapNothingIsOpenedWithoutThreeContributions(t *testing.T) {
 	s := g.enrol()
 	sub := s.build("among liars", nil)
 	s.signers(s.deliver(1, sub), sub)
-	if round := g.finishRound(); round.Outcome != record.TooFew || len(g.releasers(tally.StepCoin)) > 0 {
-		t.Errorf("the round is %v, and %v gave shares of its coin", round.Outcome, g.releasers(tally.StepCoin))
+	if round := g.finishRound(); round.Outcome != record.TooFew || len(g.releasers(factored.StepCoin)) > 0 {
+		t.Errorf("the round is %v, and %v gave shares of its coin", round.Outcome, g.releasers(factored.StepCoin))
 	}
 }
 
@@ -262,82 +326,74 @@ func TestTrapNothingIsOpenedWithoutThreeContributions(t *testing.T) {
 // yet in the log.
 func TestTrapNoCheckBeforeItsHashes(t *testing.T) {
 	slowtest.Mark(t)
-	for p, name := range []string{tally.Tags: "tags", tally.Texts: "texts"} {
-		t.Run(name, func(t *testing.T) {
-			g, p := startFactoredCluster(t), tally.Payload(p)
-			g.submit("checked")
-			allow := func(hashes int) {
-				g.update(func() { g.holdBack = func(e ledger.Signed) bool { return commitment(e, p) && e.From > hashes } })
-			}
-			allow(4)
-			g.update(func() {
-				g.alterShare = func(from, _, step int, share []byte) []byte {
-					if step == p.ProductShareStep() {
-						return nil // nobody ever gets the table
-					}
-					return share
+	eachReveal(t, func(t *testing.T, g *factoredCluster, reveal int) {
+		allow := func(hashes int) {
+			g.update(func() { g.holdBack = func(e ledger.Signed) bool { return commitment(e, reveal) && e.From > hashes } })
+		}
+		allow(4)
+		g.update(func() {
+			g.alterShare = func(from, _, step int, share []byte) []byte {
+				if step == productStep(reveal) {
+					return nil // nobody ever gets the result
 				}
-			})
-			number := g.closeRound()
-			g.waitUntil("all have their product shares", func() bool { return len(g.releasers(p.ProductShareStep())) == 7 })
-			for _, liar := range hostile {
-				for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
-					coin, _, _ := p.CheckSteps(k)
-					g.inject(liar, number, coin, make([]byte, 32))
-				}
-			}
-			for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
-				coin, _, truth := p.CheckSteps(k)
-				g.waitBlocks(1, 4)
-				if len(g.releasers(coin)) > 0 {
-					t.Fatalf("with %d hashes in the log, %v gave away the coin of check %d", k-1, g.releasers(coin), k)
-				}
-				allow(k)
-				g.waitUntil("the check is run", func() bool { return len(g.releasers(truth)) >= 5 })
+				return share
 			}
 		})
-	}
+		number := g.closeRound()
+		g.waitUntil("all have their product shares", func() bool { return len(g.releasers(productStep(reveal))) == 7 })
+		for _, liar := range hostile {
+			for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
+				coin, blinded, sketch := checkSteps(reveal, k)
+				for _, step := range []int{coin, blinded, sketch} {
+					g.inject(liar, number, step, make([]byte, 8))
+				}
+			}
+		}
+		for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
+			coin, blinded, truth := checkSteps(reveal, k)
+			g.waitBlocks(1, 4)
+			if givers := g.releasers(coin, blinded, truth); len(givers) > 0 {
+				t.Fatalf("with %d hashes in the log, %v gave away shares of check %d", k-1, givers, k)
+			}
+			allow(k)
+			g.waitUntil("the check is run", func() bool { return len(g.releasers(truth)) >= 5 })
+		}
+	})
 }
 
 // The liars commit to their true product shares, first of all. Once check 5 is open they send other
-// product shares, with an error that it cannot see.
+// product shares, with an error that it cannot see. Servers 4 and 5 are late with their hashes.
 func TestTrapACheckVerifiesOnlyCommittedProductShares(t *testing.T) {
 	slowtest.Mark(t)
-	g := startFactoredCluster(t)
-	g.submit("true")
-	coinStep, _, sketchStep := tally.Tags.CheckSteps(5)
-	g.update(func() {
-		g.holdBack = func(e ledger.Signed) bool { return commitment(e, tally.Tags) && (e.From == 4 || e.From == 5) }
-		g.alterShare = func(from, _, step int, share []byte) []byte {
-			if step == tally.Tags.ProductShareStep() && from >= 6 && g.released[shareID{1, sketchStep}] == nil {
-				return nil
+	eachReveal(t, func(t *testing.T, g *factoredCluster, reveal int) {
+		coinStep, _, sketchStep := checkSteps(reveal, 5)
+		var check *revealing.Check
+		g.update(func() {
+			g.holdBack = func(e ledger.Signed) bool { return commitment(e, reveal) && (e.From == 4 || e.From == 5) }
+			g.alterShare = func(from, to, step int, share []byte) []byte {
+				if step != productStep(reveal) || from < 6 {
+					return share
+				} else if check == nil {
+					return nil
+				}
+				subtle.XORBytes(share, share, blindTo(check.R[from*16:], from*16))
+				return share
 			}
-			return share
-		}
+		})
+		number := g.closeRound()
+		g.waitUntil("check 5 is run", func() bool { return len(g.releasers(sketchStep)) == 7 })
+		g.update(func() {
+			var coins share.Shares
+			for _, n := range honest {
+				coins[n-1] = g.released[shareID{n, coinStep}]
+			}
+			check = g.outline(number, 2, reveal).Check(5, tally.Coin(coins.At(honest, 0))).Map()
+		})
+		g.waitBlocks(1, 8)
+		g.update(func() { g.holdBack = nil })
+		wantPosts(t, g.waitPublished(number), "one", "two")
+		g.waitUntil("both liars are named", func() bool { return slices.Equal(g.accused(1), hostile) })
 	})
-	width, number := table.Width(g.terms().Capacity), g.closeRound()
-	g.waitUntil("check 5 is run", func() bool { return len(g.releasers(sketchStep)) == 7 })
-
-	var coin claim.Coin
-	var productShares [8][]byte
-	g.update(func() {
-		for _, n := range []int{1, 2, 3} { // at zero, each of these three has the factor 1
-			subtle.XORBytes(coin[:], coin[:], g.released[shareID{n, coinStep}])
-		}
-		for _, liar := range hostile {
-			productShares[liar] = slices.Clone(g.released[shareID{liar, tally.Tags.ProductShareStep()}])
-		}
-	})
-	r := &tally.Round{Federation: g.fed.ID(), Number: number, Width: width}
-	check := r.Audit(claim.Coin{}).Table(tally.Tags, width, nil).Check(5, coin)
-	for _, liar := range hostile {
-		subtle.XORBytes(productShares[liar], productShares[liar], blindTo(check.R[liar*16:], liar*16))
-		g.inject(liar, number, tally.Tags.ProductShareStep(), productShares[liar])
-	}
-	g.waitBlocks(1, 4)
-	g.update(func() { g.holdBack = nil })
-	wantPosts(t, g.waitPublished(number), "true")
-	g.waitUntil("both liars are named", func() bool { return slices.Equal(g.accused(1), hostile) })
 }
 
 // blindTo returns some zeros, and then bytes, not all zero, whose inner product with r is zero.
@@ -363,36 +419,36 @@ func blindTo(r []gf.Element, zeros int) []byte {
 	}
 }
 
-// The liars give server 1 all that it needs, and then help nobody. It has both tables at once,
-// and the other four can get them only if it goes on taking part in their checks.
+// The liars give server 1 all that it needs, and then help nobody. It has the result of a reveal at once,
+// and the other four can get it only if server 1 goes on taking part in their checks.
 func TestTrapAServerWithTheTableStillHelps(t *testing.T) {
 	slowtest.Mark(t)
-	g := startFactoredCluster(t)
-	g.submit("helped")
-	recordShares := g.intercept
-	g.update(func() {
-		// The hashes come late, so that server 1 has no need of any check.
-		g.holdBack = func(e ledger.Signed) bool { return commitment(e, tally.Texts) }
-		g.alterShare = func(from, to, step int, share []byte) []byte {
-			if from >= 6 && step >= tally.Texts.ProductShareStep() && (to != 1 || step != tally.Texts.ProductShareStep()) {
-				return nil
+	eachReveal(t, func(t *testing.T, g *factoredCluster, reveal int) {
+		recordShares := g.intercept
+		g.update(func() {
+			// The hashes come late, so that server 1 has no need of any check.
+			g.holdBack = func(e ledger.Signed) bool { return commitment(e, reveal) }
+			g.alterShare = func(from, to, step int, share []byte) []byte {
+				if from >= 6 && step > factored.StepTests && (step < productStep(sheet) || step > productStep(reveal) || step == productStep(reveal) && to != 1) {
+					return nil
+				}
+				return share
 			}
-			return share
-		}
-		g.intercept = func(from, to int, m wire.Message) wire.Message {
-			if _, ok := m.(*wire.Cosignature); ok && from >= 6 {
-				return nil
-			} else if _, ok := m.(*wire.Round); ok && from >= 6 {
-				return nil
+			g.intercept = func(from, to int, m wire.Message) wire.Message {
+				if _, ok := m.(*wire.Cosignature); ok && from >= 6 {
+					return nil
+				} else if _, ok := m.(*wire.Round); ok && from >= 6 {
+					return nil
+				}
+				return recordShares(from, to, m)
 			}
-			return recordShares(from, to, m)
-		}
+		})
+		number := g.closeRound()
+		g.waitUntil("all have sent their product shares", func() bool { return len(g.releasers(productStep(reveal))) == 7 })
+		g.waitBlocks(1, 3)
+		g.update(func() { g.holdBack = nil })
+		wantPosts(t, g.waitPublished(number, 2), "one", "two")
 	})
-	number := g.closeRound()
-	g.waitUntil("all have sent their product shares", func() bool { return len(g.releasers(tally.Texts.ProductShareStep())) == 7 })
-	g.waitBlocks(1, 3)
-	g.update(func() { g.holdBack = nil })
-	wantPosts(t, g.waitPublished(number, 2), "helped")
 }
 
 // The liars' product shares are false, and so are the hashes that they commit, before or after the
@@ -402,14 +458,16 @@ func TestFalseProductSharesAreOutvoted(t *testing.T) {
 	for _, order := range []string{"first", "last"} {
 		t.Run(order, func(t *testing.T) {
 			g := startFactoredCluster(t)
-			g.submit("true")
-			var released [2]bool
+			g.submit("one")
+			g.submit("two")
+			var released [3]bool
 			g.update(func() {
 				g.holdBack = func(e ledger.Signed) bool {
-					return slices.ContainsFunc(payloads, func(p tally.Payload) bool { return commitment(e, p) && (e.From >= 6 || !released[p]) })
+					c, ok := e.Statement.(ledger.Commit)
+					return ok && (e.From >= 6 || !released[c.Reveal])
 				}
 				g.alterShare = func(from, to, step int, share []byte) []byte {
-					if from < 6 || step != tally.Tags.ProductShareStep() && step != tally.Texts.ProductShareStep() {
+					if from < 6 || step < productStep(sheet) {
 						return share
 					} else if to == 5 {
 						return nil
@@ -419,18 +477,18 @@ func TestFalseProductSharesAreOutvoted(t *testing.T) {
 				}
 			})
 			number := g.closeRound()
-			for _, p := range payloads {
+			for reveal := range revealNames {
 				// The five honest hashes alone are enough, so the round may be over before the liars commit.
-				g.update(func() { released[p] = order == "last" })
+				g.update(func() { released[reveal] = order == "last" })
 				for _, liar := range hostile {
-					if order == "first" || p == tally.Tags {
-						g.commitFalsely(liar, number, p, func(productShare []byte) { productShare[liar] ^= 1 })
+					if order == "first" || reveal != sheets {
+						g.commitFalsely(liar, number, reveal, func(productShare []byte) { productShare[liar] ^= 1 })
 					}
 				}
 				g.waitBlocks(1, 3)
-				g.update(func() { released[p] = true })
+				g.update(func() { released[reveal] = true })
 			}
-			wantPosts(t, g.waitPublished(number, 5), "true")
+			wantPosts(t, g.waitPublished(number, 5), "one", "two")
 			g.waitUntil("both liars are named", func() bool { return slices.Equal(g.accused(1), hostile) })
 			if accused := g.accused(5); accused != nil {
 				t.Errorf("server 5 saw no false product share, and names %v", accused)
@@ -439,22 +497,46 @@ func TestFalseProductSharesAreOutvoted(t *testing.T) {
 	}
 }
 
-func TestTrapNoProductShareOfTheTextsBeforeTheVerdict(t *testing.T) {
+// The liars ask for the first check too, and all seven hashes are in the log.
+func TestTrapNoProductShareBeforeTheVerdict(t *testing.T) {
 	slowtest.Mark(t)
 	g := startFactoredCluster(t)
 	g.submit("must stay secret")
 	g.update(func() { g.holdBack = isVote })
 	number := g.closeRound()
-	g.waitUntil("all have their product shares of the texts", func() bool {
-		return len(submitted(g.testCluster, func(e ledger.CommitTexts) bool { return e.Round == number })) == 7
+	g.waitUntil("all have their product shares", func() bool {
+		return len(submitted(g.testCluster, func(e ledger.Commit) bool { return e.Round == number })) == 7
 	})
+	for _, liar := range hostile {
+		coin, _, _ := checkSteps(sheet, 7)
+		g.inject(liar, number, coin, make([]byte, tally.CoinSize))
+	}
 	g.waitBlocks(1, 5)
-	g.voidUndecided(number)
-	for step, s := range tally.Steps(table.MinWidth) {
-		if givers := g.releasers(step); strings.HasPrefix(s.Name, "texts") && len(givers) > 0 {
-			t.Errorf("%v gave their shares of %s, in a round that could still abort", givers, s.Name)
+	g.update(func() { g.allowGiveUp = true })
+	if round := g.waitPublished(number); round.Outcome != record.GaveUp {
+		t.Errorf("the round is %v", round.Outcome)
+	}
+	for step := factored.StepTests + 1; step <= productStep(sheets); step++ {
+		if givers := g.releasers(step); len(givers) > 0 {
+			t.Errorf("%v gave their shares of step %d, in a round that could still abort", givers, step)
 		}
 	}
+}
+
+// With all seven well, the product shares are unanimous.
+func TestNoCheckIsRunWhenAllIsWell(t *testing.T) {
+	slowtest.Mark(t)
+	g := startFactoredCluster(t)
+	// A server that is over 250 ms late is checked for, so a busy machine may need several rounds.
+	for range 5 {
+		g.update(func() { clear(g.released) })
+		g.submit("unchecked")
+		wantPosts(t, g.waitPublished(g.closeRound()), "unchecked")
+		if coin, _, _ := checkSteps(sheet, tally.FirstCheck); len(g.releasers(coin, coin+3, coin+6)) == 0 {
+			return
+		}
+	}
+	t.Error("a check was begun in five rounds out of five")
 }
 
 // Servers 4 and 5 have no part in the audit, and the liars who voted in their place are then gone.
@@ -470,21 +552,21 @@ func TestTrapTextsNeedOnlyTheSumAndTheSeeds(t *testing.T) {
 	g.stop(4, 5)
 	g.update(func() {
 		g.alterShare = func(_, _, step int, share []byte) []byte {
-			if step >= tally.Texts.ProductShareStep() {
+			if step > factored.StepTests {
 				return nil
 			}
 			return share
 		}
 	})
 	number := g.closeRound()
-	g.waitUntil("the verdict is in", func() bool { return len(g.releasers(tally.Texts.ProductShareStep())) == 5 })
+	g.waitUntil("the verdict is in", func() bool { return len(g.releasers(productStep(sheet))) == 5 })
 	g.stop(allServers...)
 	if err := os.Remove(filepath.Join(g.dataDir(1), "rounds", fmt.Sprint(number), "sum")); err != nil {
 		t.Fatal(err)
 	}
 	g.update(func() {
 		g.alterShare = func(_, _, step int, share []byte) []byte {
-			if step < tally.Texts.ProductShareStep() {
+			if step <= factored.StepTests {
 				return nil
 			}
 			return share

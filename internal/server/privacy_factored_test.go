@@ -3,25 +3,26 @@ package server_test
 import (
 	"bytes"
 	"crypto/rand"
-	"crypto/subtle"
-	"math/bits"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/drill/traitor"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/factored"
 	"github.com/lanternwall/lanternwall/internal/factored/claim"
 	"github.com/lanternwall/lanternwall/internal/factored/share"
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/factored/tally"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 // factoredDriver is the part of [TestPrivacy] that is special to factored tables.
 type factoredDriver struct{ *privacyHarness }
 
-func (s factoredDriver) steps() int { return len(tally.Steps(table.MinWidth)) }
+func (s factoredDriver) steps() int { return productStep(sheets) + 1 }
 
 func (s factoredDriver) attack(by *manualClient, malformed bool) {
 	if malformed {
@@ -38,7 +39,7 @@ func (s factoredDriver) runScenarios() {
 	// The traitors ask for checks 6 and 7 all the time. Now they could choose their errors afterwards.
 	s.runScenario(scenario{name: "only five hashes in the log",
 		holdBack: func(e ledger.Signed) bool {
-			return slices.Contains(hostile, e.From) && (commitment(e, tally.Tags) || commitment(e, tally.Texts))
+			return slices.Contains(hostile, e.From) && commitment(e, sheet, slice, sheets)
 		},
 		done: func(r *roundResult) bool { return r.published > 0 }})
 
@@ -47,12 +48,12 @@ func (s factoredDriver) runScenarios() {
 }
 
 func (s factoredDriver) read(_ record.Terms, u *recordedUpload, seeds map[submission.Pair]submission.Seed) []record.Post {
-	_, masked := claim.Split(u.Header.Claim)
-	text, summands := table.Text(masked), summandsOf(u, seeds)
+	secrets, summands := slices.Clone(u.Header.Claim), summandsOf(u, seeds)
 	for pair := range submission.Pair(submission.Pairs) {
-		summands(text[:], claim.PartValues, pair)
+		summands(secrets, pair)
 	}
-	if post, ok := text.Post(); ok {
+	_, values := claim.Split(secrets)
+	if post, ok := (*table.Text)(values).Post(); ok {
 		return []record.Post{post}
 	}
 	return nil
@@ -68,42 +69,43 @@ func summandsOf(u *recordedUpload, seeds map[submission.Pair]submission.Seed) cl
 type factoredOracle struct {
 	number  uint64
 	allowed map[int]*share.Shares
-	texts   share.Shares // named only if the round was published
+	own     []share.Shares // the traitors' product shares of the sheet, and of any wider sheets
 }
 
 func (s factoredDriver) oracle(p *roundResult) oracle {
-	f, width := &factoredOracle{number: p.record.Number, allowed: map[int]*share.Shares{}}, table.Width(p.terms.Capacity)
-	clients := p.admitted()
-	contributions, ok := s.contributors(f.number, clients, width)
-	if !ok || len(clients) == 0 {
+	f, clients := &factoredOracle{number: p.record.Number, allowed: map[int]*share.Shares{}}, p.admitted()
+	contributions := s.contributors(f.number)
+	if len(contributions) <= federation.Faulty || len(clients) == 0 {
 		return f
 	}
 	// open names every server's share of a step, and returns the secret.
 	open := func(step int, at func(i int) []byte) []byte {
-		productShares := new(share.Shares)
-		for i := range productShares {
-			productShares[i] = at(i)
+		shares := new(share.Shares)
+		for i := range shares {
+			shares[i] = at(i)
 		}
-		f.allowed[step] = productShares
-		return productShares.At(honest, 0)
+		f.allowed[step] = shares
+		return shares.At(honest, 0)
 	}
 	var rounds [submission.Servers]*tally.Round
-	coin := claim.Coin(open(tally.StepCoin, func(i int) []byte {
-		rounds[i] = &tally.Round{Federation: s.id, Number: f.number, Width: width, Server: i + 1,
-			Clients: s.sharesOf(clients, i+1, width), Contributions: s.sharesOf(contributions, i+1, width)}
+	coin := tally.Coin(open(factored.StepCoin, func(i int) []byte {
+		rounds[i] = &tally.Round{Federation: s.id, Number: f.number, Shape: table.Standard, Server: i + 1}
+		for _, u := range clients {
+			rounds[i].Clients.Append(u.Header.Claim, s.keysOf(u, i+1))
+		}
+		for _, u := range contributions {
+			rounds[i].Contributions = append(rounds[i].Contributions, s.keysOf(u, i+1))
+		}
 		return rounds[i].Coin()
 	}))
 	var audits [submission.Servers]*tally.Audit
 	var tests [submission.Servers]func([]byte) []byte
-	claims := open(tally.StepClaims, func(i int) (mine []byte) {
+	claims := open(factored.StepClaims, func(i int) (mine []byte) {
 		audits[i] = rounds[i].Audit(coin)
 		mine, tests[i] = audits[i].Claims()
 		return mine
 	})
-	open(tally.StepTests, func(i int) []byte { return tests[i](claims) })
-	if len(p.participants) < s.fed.MinCrowd || p.record.Outcome == record.GaveUp {
-		return f
-	}
+	open(factored.StepTests, func(i int) []byte { return tests[i](claims) })
 
 	var cheats []int
 	for place, u := range clients {
@@ -111,75 +113,111 @@ func (s factoredDriver) oracle(p *roundResult) oracle {
 			cheats = append(cheats, place)
 		}
 	}
-	reveal := func(payload tally.Payload, w table.Width) []byte {
-		of := func(i int) *tally.Table { return audits[i].Table(payload, w, cheats) }
-		for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
-			coinStep, blindedStep, sketchStep := payload.CheckSteps(k)
-			coin := claim.Coin(open(coinStep, func(i int) []byte { return of(i).Coin(k) }))
-			blinded := open(blindedStep, func(i int) []byte { return of(i).Check(k, coin).Blinded() })
-			open(sketchStep, func(i int) []byte { return of(i).Check(k, coin).SketchShare(blinded) })
+	var public []byte
+	var widenings [submission.Servers]*tally.Widening
+	var reveals [submission.Servers][]tally.Reveal
+	for i, audit := range audits {
+		crowd := audit.Crowd(cheats)
+		widenings[i] = crowd.WidenTo(2)
+		reveals[i] = revealsOf(crowd, widenings[i], func(int) ([]byte, error) { return public, nil })
+	}
+	keepOwn := func(n int) {
+		var own share.Shares
+		for _, traitor := range hostile {
+			own[traitor-1] = reveals[traitor-1][n].ProductShare()
 		}
-		return open(payload.ProductShareStep(), func(i int) []byte { return of(i).ProductShare() })
+		f.own = append(f.own, own)
 	}
-	sum, _ := rounds[0].NewSum(coin, reveal(tally.Tags, width))
-	if p.record.Outcome == record.Published {
-		reveal(tally.Texts, sum.Plan.Width)
+	reveal := func(n int) []byte {
+		for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
+			coinStep, blindedStep, sketchStep := checkSteps(n, k)
+			coin := tally.Coin(open(coinStep, func(i int) []byte { return reveals[i][n].Coin(k) }))
+			blinded := open(blindedStep, func(i int) []byte { return must.Get(reveals[i][n].Check(k, coin).Blinded()) })
+			open(sketchStep, func(i int) []byte { return reveals[i][n].Check(k, coin).SketchShare(blinded) })
+		}
+		return open(productStep(n), func(i int) []byte { return reveals[i][n].ProductShare() })
 	}
-	for _, n := range hostile {
-		f.texts[n-1] = audits[n-1].Table(tally.Texts, sum.Plan.Width, cheats).ProductShare()
+	if keepOwn(sheet); p.record.Outcome != record.Published {
+		return f
+	}
+	if reveal(sheet); p.record.Count > privacyWidensAbove {
+		public = reveal(slice)
+		for _, w := range widenings {
+			w.Add(0, public)
+		}
+		reveal(sheets)
+		keepOwn(sheets)
 	}
 	return f
 }
 
-func (s factoredDriver) sharesOf(uploads []*recordedUpload, n int, w table.Width) (shares []*share.Share) {
-	for _, u := range uploads {
-		shares = append(shares, share.New(u.Header.Claim, summandsOf(u, s.unseal(u)), n, w))
+func (s factoredDriver) keysOf(u *recordedUpload, server int) (keys share.Keys) {
+	for i, pair := range submission.PairsOf(server) {
+		keys[i] = claim.Key(u.Header, pair, new(s.unseal(u)[pair]))
 	}
-	return shares
+	return keys
 }
 
-// contributors returns the contributions that a round admitted. They get no receipts, so it
-// looks for those, of three servers or more, that account for an honest share of the coin.
-func (s factoredDriver) contributors(round uint64, clients []*recordedUpload, w table.Width) (admitted []*recordedUpload, ok bool) {
-	heard := slices.DeleteFunc(s.sharesIn(round), func(h receivedShare) bool { return h.Step != tally.StepCoin })
-	if len(heard) == 0 {
-		return nil, false
-	}
-	candidates := slices.DeleteFunc(s.contributionsTo(round), func(u *recordedUpload) bool {
-		server, _ := receipt.ContributorOf(u.Header.Client)
-		return !u.Header.Verify(s.fed.Server(server).Identity)
-	})
-	n := heard[0].from
-	rest, shares := (&tally.Round{Clients: s.sharesOf(clients, n, w)}).Coin(), s.sharesOf(candidates, n, w)
-	for set := range uint(1) << len(candidates) {
-		coin, servers := slices.Clone(rest), uint(0)
-		admitted = nil
-		for i, u := range candidates {
-			if set>>i&1 == 1 {
-				subtle.XORBytes(coin, coin, shares[i].Coins[0][:])
-				admitted, servers = append(admitted, u), servers|1<<(u.Header.Client-receipt.Contributor(1))
-			}
-		}
-		if bytes.Equal(coin, heard[0].Bytes) && bits.OnesCount(servers) >= 3 {
-			return admitted, true
-		}
-	}
-	return nil, false
+// privacyWidensAbove lets the usual four posts be widened, and fewer not.
+const privacyWidensAbove = 3
+
+// A tappedKind notes the buckets of server 2. Contributions get no receipts, so nothing else shows their order.
+type tappedKind struct {
+	round.Kind
+	r      *recording
+	server int
 }
 
-// allows also demands that the log had been given k hashes when a share of check k was heard.
+type tappedTable struct {
+	round.Table
+	tappedKind
+	number uint64
+}
+
+func (k tappedKind) NewTable(r *round.Round) round.Table {
+	return tappedTable{k.Kind.NewTable(r), k, r.Number}
+}
+
+func (t tappedTable) Prepare(b *round.Bucket) bool {
+	if t.server == 2 {
+		t.r.lock.Lock()
+		t.r.buckets[t.number] = grow(t.r.buckets[t.number], b.Index)
+		t.r.buckets[t.number][b.Index] = b.Submissions
+		t.r.lock.Unlock()
+	}
+	return t.Table.Prepare(b)
+}
+
+// contributors returns the contributions that a round admitted, in order.
+func (s factoredDriver) contributors(number uint64) (admitted []*recordedUpload) {
+	sent := s.contributionsTo(number)
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	for _, id := range slices.Concat(s.buckets[number]...) {
+		if i := slices.IndexFunc(sent, func(u *recordedUpload) bool { return u.member() == id }); i >= 0 {
+			admitted = append(admitted, sent[i])
+		}
+	}
+	return admitted
+}
+
+// allows also demands that the log had been given five votes when a share of a reveal was heard,
+// and k hashes when a share of check k was.
 func (f *factoredOracle) allows(h receivedShare) bool {
-	for _, payload := range []tally.Payload{tally.Tags, tally.Texts} {
-		committed := map[int]bool{}
-		for _, e := range h.logged {
-			tags, _ := e.Statement.(ledger.CommitTags)
-			texts, _ := e.Statement.(ledger.CommitTexts)
-			if commitment(e, payload) && max(tags.Round, texts.Round) == f.number {
-				committed[e.From] = true
-			}
+	voters, committed := map[int]bool{}, [...]map[int]bool{sheet: {}, slice: {}, sheets: {}}
+	for _, e := range h.logged {
+		if v, ok := e.Statement.(ledger.VerdictVote); ok && v.Round == f.number {
+			voters[e.From] = true
+		} else if c, ok := e.Statement.(ledger.Commit); ok && c.Round == f.number {
+			committed[c.Reveal][e.From] = true
 		}
-		for k := max(tally.FirstCheck, len(committed)+1); k <= tally.LastCheck; k++ {
-			if first, _, last := payload.CheckSteps(k); first <= int(h.Step) && int(h.Step) <= last {
+	}
+	if h.Step > factored.StepTests && len(voters) < federation.Quorum {
+		return false
+	}
+	for reveal, hashes := range committed {
+		for k := max(tally.FirstCheck, len(hashes)+1); k <= tally.LastCheck; k++ {
+			if first, _, last := checkSteps(reveal, k); first <= int(h.Step) && int(h.Step) <= last {
 				return false
 			}
 		}
@@ -188,29 +226,24 @@ func (f *factoredOracle) allows(h receivedShare) bool {
 	return allowed != nil && bytes.Equal(h.Bytes, allowed[h.from-1])
 }
 
-// reconstruct ignores which step a share claims to be of, and tries each that is long enough
-// as a product share of the texts. The traitors have two product shares of their own, so three will do.
+// reconstruct ignores which step a share claims to be of, and tries each that is long enough as a
+// product share of one sheet or of two. The traitors have two product shares of their own, so three will do.
 func (f *factoredOracle) reconstruct(heard []receivedShare) (posts []record.Post) {
-	size := len(f.texts[hostile[0]-1])
-	for _, guess := range heard {
-		productShares := f.texts
-		for _, h := range heard {
-			if h.Step == guess.Step && size > 0 && len(h.Bytes) >= size {
-				productShares[h.from-1] = h.Bytes[len(h.Bytes)-size:]
+	steps := map[uint32]bool{}
+	for _, h := range heard {
+		steps[h.Step] = true
+	}
+	for i, own := range f.own {
+		size := len(own[hostile[0]-1])
+		for step := range steps {
+			productShares := own
+			for _, h := range heard {
+				if h.Step == step && len(h.Bytes) >= size {
+					productShares[h.from-1] = h.Bytes[len(h.Bytes)-size:]
+				}
 			}
-		}
-		servers := productShares.Senders(size)
-		if len(servers) < 5 {
-			continue
-		}
-		texts, cells := productShares.At(servers[:5], 0), size/table.TextSize
-		for cell := range cells {
-			var text table.Text
-			for row := range text {
-				text[row] = texts[row*cells+cell]
-			}
-			if post, ok := text.Post(); ok {
-				posts = append(posts, post)
+			if servers := productShares.Senders(size); len(servers) >= 5 {
+				posts = append(posts, table.Standard.PeelSheets(1+i, productShares.At(servers[:5], 0)).Posts...)
 			}
 		}
 	}

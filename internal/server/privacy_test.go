@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/client/trace"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -102,13 +103,15 @@ func (s *privacyHarness) runAll(t *testing.T) {
 	s.runScenario(scenario{name: "a crowd thinned to two", thin: true,
 		done: func(r *roundResult) bool { return r.record.Outcome == record.TooFew && r.withheld > 0 }})
 
-	s.runScenario(scenario{name: "a round voided after its tags",
-		audited: func(number uint64) { // the first may still be too thin to open
-			if len(submitted(s.testCluster, func(e ledger.Audited) bool { return e.Round == number })) > 0 {
-				s.voidUndecided(number)
-			}
-		},
-		done: func(r *roundResult) bool { return r.record.Outcome == record.Voided && r.withheld > 0 }})
+	if s.fed.Tables == federation.Whole { // factored tables open nothing before the verdict
+		s.runScenario(scenario{name: "a round voided after its tags",
+			audited: func(number uint64) { // the first may still be too thin to open
+				if len(submitted(s.testCluster, func(e ledger.Audited) bool { return e.Round == number })) > 0 {
+					s.voidUndecided(number)
+				}
+			},
+			done: func(r *roundResult) bool { return r.record.Outcome == record.Voided && r.withheld > 0 }})
+	}
 
 	s.stopClients()
 	s.stop(allServers...)
@@ -150,6 +153,9 @@ func newPrivacyHarness(t *testing.T, tables federation.Tables) *privacyHarness {
 	}
 	g.adjust = func(ctx context.Context, n int, config server.Config) server.Config {
 		config = s.tap(n, config)
+		if tables == federation.Factored {
+			config.WrapKind = func(round.Kind) round.Kind { return tappedKind{widenedAbove(privacyWidensAbove), s.recording, n} }
+		}
 		if slices.Contains(hostile, n) {
 			config = traitor.Wrap(ctx, config, plot)
 		}

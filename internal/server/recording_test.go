@@ -33,6 +33,7 @@ type recording struct {
 	bytes         map[string]bool                  // every message and file
 	packets       map[[2]string]bool
 	shares        []receivedShare
+	buckets       map[uint64][][]receipt.SubmissionID // of rounds of factored tables, as server 2 has them
 }
 
 type receivedShare struct {
@@ -57,7 +58,8 @@ func (u *recordedUpload) member() receipt.SubmissionID {
 
 func newRecording(g *testCluster) *recording {
 	r := &recording{id: g.fed.ID(), logged: g.logged, contributions: map[string]submission.Submission{},
-		rounds: map[uint64]*roundResult{}, bytes: map[string]bool{}, packets: map[[2]string]bool{}}
+		rounds: map[uint64]*roundResult{}, bytes: map[string]bool{}, packets: map[[2]string]bool{},
+		buckets: map[uint64][][]receipt.SubmissionID{}}
 	for n := range r.secrets {
 		r.secrets[n] = map[string]*submission.SealingSecret{}
 	}
@@ -111,7 +113,10 @@ func (r *recording) tap(n int, config server.Config) server.Config {
 		config.WrapPeer = func(peer int, conn wire.Conn) wire.Conn {
 			var round atomic.Uint64 // stays 0, in which nothing is opened, for shares that nobody subscribed to
 			return tappedConn{inner(peer, conn), func(m wire.Message) {
-				if m, ok := m.(*wire.Subscribe); ok {
+				switch m := m.(type) {
+				case *wire.Subscribe:
+					round.Store(m.Round)
+				case *wire.WantProducts:
 					round.Store(m.Round)
 				}
 			}, func(m wire.Message) { r.record(round.Load(), peer, nil, m) }}
@@ -162,7 +167,7 @@ func (r *recording) sharesIn(round uint64) []receivedShare {
 func (r *recording) sawEveryStep() bool {
 	r.lock.Lock()
 	defer r.lock.Unlock()
-	steps := map[uint8]bool{}
+	steps := map[uint32]bool{}
 	for _, s := range r.shares {
 		steps[s.Step] = true
 	}
@@ -183,9 +188,9 @@ func (r *recording) record(round uint64, from int, header []byte, m wire.Message
 		}
 	case *wire.Forward:
 		r.packets[[2]string{string(m.Header), string(m.Packet)}] = true
-	case *wire.Share:
-		if slices.Contains(honest, from) {
-			r.shares = append(r.shares, receivedShare{round, from, &wire.Share{Step: m.Step, Bytes: slices.Clone(m.Bytes)}, logged})
+	case *wire.Share, *wire.Product:
+		if s, _ := asShare(m); slices.Contains(honest, from) {
+			r.shares = append(r.shares, receivedShare{round, from, &wire.Share{Step: s.Step, Bytes: slices.Clone(s.Bytes)}, logged})
 		}
 	}
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	factored "github.com/lanternwall/lanternwall/internal/factored/tally"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/server"
@@ -52,11 +51,12 @@ func isVote(e ledger.Signed) bool { _, ok := e.Statement.(ledger.VerdictVote); r
 
 // isTexts reports whether a message is a share that would show the texts.
 func (g *testCluster) isTexts(m wire.Message) bool {
-	s, ok := m.(*wire.Share)
 	if g.fed.Tables == federation.Factored {
-		return ok && int(s.Step) == factored.Texts.ProductShareStep()
+		_, ok := m.(*wire.Product)
+		return ok
 	}
-	return ok && s.Step == uint8(tally.Texts)
+	s, ok := m.(*wire.Share)
+	return ok && s.Step == uint32(tally.Texts)
 }
 
 func TestSeedsAreOnDiskUntilPublishedAndNoLonger(t *testing.T) {
