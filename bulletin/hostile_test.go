@@ -48,3 +48,11 @@ func TestAReaderReadsLittleOfAnErrorPage(t *testing.T) {
 		t.Errorf("it read %d bytes", 10<<20-page.N)
 	}
 }
+
+func TestAReaderRefusesARoundThatDoesNotParse(t *testing.T) {
+	r := bulletin.NewReader(federationtest.New(federationtest.Options{}).Federation, "http://liar.example")
+	r.Transport = transport(func(*http.Request) (*http.Response, error) { return respond(http.StatusOK, strings.NewReader("junk")) })
+	if _, err := r.Round(t.Context(), 0); err == nil {
+		t.Error("it was taken")
+	}
+}

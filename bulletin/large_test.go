@@ -13,12 +13,14 @@ import (
 
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
 
 // The source's round has no end. What it says about the round's length decides how much is read.
 func TestAReaderReadsAVeryLongRoundOnlyAsFarAsItIsProved(t *testing.T) {
+	slowtest.Mark(t)
 	const posts = record.MaxUnprovenPosts + 50_000
 	log := recordtest.New(federationtest.New(federationtest.Options{}))
 	fed, r := log.Federation.Federation, log.Record()
@@ -58,6 +60,8 @@ func TestAReaderReadsAVeryLongRoundOnlyAsFarAsItIsProved(t *testing.T) {
 		_, err := reader.Latest(t.Context())
 		if read := int(1<<30 - body.N); err == nil || errors.Is(err, bulletin.ErrNotPublished) || read != record.MaxSize(c.posts)+1 {
 			t.Errorf("%s: it read %d bytes: %v", name, read, err)
+		} else if strings.Contains(err.Error(), "no proof of its length") != (len(c.proof) < 10) {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
