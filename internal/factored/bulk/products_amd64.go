@@ -17,11 +17,15 @@ const (
 	mostRows     = 192 // at a time
 )
 
-var (
-	lowMatrices    = forEachFactor(matrix, gf.FromNibble)
-	highMatrices   = forEachFactor(matrix, func(b byte) byte { return gf.FromNibble(b >> 4) })
-	nibbleShuffles = forEachFactor(shuffle, gf.FromNibble)
-)
+var nibbleShuffles = forEachFactor(shuffle, gf.FromNibble)
+
+// nibbleBits has what each bit of a byte of two nibbles stands for, highest first, in the field of AES.
+var nibbleBits = func() (bits [8]byte) {
+	for i := range bits {
+		bits[i] = toAES(gf.FromNibble(8 >> (i % 4)))
+	}
+	return bits
+}()
 
 // A workspace holds copies of shares, and is erased after use.
 type workspace struct {
@@ -66,12 +70,7 @@ func (w *workspace) addGFNI(b block) {
 	matrices := w.matrices[:b.rows/8*pairs]
 	defer clear(matrices)
 	for row := 0; row < b.rows; row += 8 {
-		for i := range pairs {
-			m, low, high := &matrices[row/8*pairs+i], b.left[2*i*b.stride+row:][:8], b.left[(2*i+1)*b.stride+row:][:8]
-			for k := range m {
-				m[k] = lowMatrices[low[k]] ^ highMatrices[high[k]]
-			}
-		}
+		matricesGFNI(&matrices[row/8*pairs], &b.left[row], b.stride, pairs)
 	}
 	for column := 0; column < b.columns; column += panelColumns {
 		for i := range pairs {
@@ -100,6 +99,11 @@ func (w *workspace) addAVX2(b block) {
 		}
 	}
 }
+
+// matricesGFNI makes the matrices of eight rows from each pair of lists of left.
+//
+//go:noescape
+func matricesGFNI(matrices *[8]uint64, left *byte, stride, pairs int)
 
 // addTileGFNI adds some pairs of products, at least one, to eight rows of a table.
 //

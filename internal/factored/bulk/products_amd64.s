@@ -2,6 +2,40 @@
 
 #include "textflag.h"
 
+// func matricesGFNI(matrices *[8]uint64, left *byte, stride, pairs int)
+TEXT ·matricesGFNI(SB), NOSPLIT, $0-32
+	MOVQ matrices+0(FP), DI
+	MOVQ left+8(FP), SI
+	MOVQ stride+16(FP), R8
+	MOVQ pairs+24(FP), CX
+	VPBROADCASTQ ·toAESMatrix(SB), Z4
+	VPBROADCASTQ ·nibbleBits(SB), Z5
+	MOVQ $0x0102040810204080, AX
+	VPBROADCASTQ AX, Z6
+	MOVL $0x01010101, AX
+	VPBROADCASTD AX, Z7
+
+pair:
+	// Each row gets eight bytes: its second factor four times, and its first four times.
+	VMOVQ (SI)(R8*1), X0
+	VMOVQ (SI), X1
+	VPUNPCKLBW X1, X0, X0
+	VPMOVZXBD X0, Z0
+	VPMULLD Z7, Z0, Z0
+
+	// Their products with nibbleBits are the matrix's columns. The last step transposes them.
+	VGF2P8AFFINEQB $0, Z4, Z0, Z0
+	VGF2P8MULB Z5, Z0, Z0
+	VGF2P8AFFINEQB $0, Z4, Z0, Z0
+	VGF2P8AFFINEQB $0, Z0, Z6, Z0
+	VMOVDQU64 Z0, (DI)
+	LEAQ (SI)(R8*2), SI
+	ADDQ $64, DI
+	DECQ CX
+	JNZ pair
+	VZEROALL
+	RET
+
 // ROWS applies a macro to each of eight rows' number and two sums.
 #define ROWS(m) \
 	m(0, Z16, Z17); m(1, Z18, Z19); m(2, Z20, Z21); m(3, Z22, Z23) \

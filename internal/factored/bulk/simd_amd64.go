@@ -48,14 +48,16 @@ var (
 	highShuffles = forEachFactor(shuffle, func(n byte) byte { return n << 4 })
 )
 
-// GF2P8MULB multiplies in the field of AES, in which 3 is a root of our modulus. So these two
-// maps, which exchange x and x + 1, are one and the same isomorphism.
-var toAES = matrix(func(b byte) (image byte) {
+// toAES maps a byte into the field of AES, in which GF2P8MULB multiplies. It puts x + 1, which is a
+// root of our modulus there, for x. So it is its own inverse.
+func toAES(b byte) (image byte) {
 	for bit := 7; bit >= 0; bit-- {
 		image ^= image<<1 ^ b>>bit&1
 	}
 	return image
-})
+}
+
+var toAESMatrix = matrix(toAES)
 
 func addWeightedSIMD(dst []byte, lists [][]byte, weights []byte) (done bool) {
 	switch {

@@ -251,7 +251,7 @@ TEXT ·dotGFNI(SB), NOSPLIT, $0-32
 	MOVQ elements+0(FP), DI
 	MOVQ bytes+8(FP), SI
 	MOVQ n+16(FP), CX
-	VPBROADCASTQ ·toAES(SB), Z3
+	VPBROADCASTQ ·toAESMatrix(SB), Z3
 
 	// Z4 is the shuffle that repeats each of eight bytes eight times.
 	VPMOVZXBQ count<>(SB), Z4

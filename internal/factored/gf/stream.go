@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/subtle"
 	"encoding/binary"
+	"sync"
 )
 
 // AddStream adds to dst the start of a key's stream, which is AES-256 in counter
@@ -38,6 +39,9 @@ func AddStreamAt(dst []byte, key *[32]byte, offset int) {
 	addBlocks([][]byte{dst}, len(dst), key, counter)
 }
 
+// streamBuffers are all zero.
+var streamBuffers = sync.Pool{New: func() any { return new([4096]byte) }}
+
 // addBlocksPlain adds a key's stream, from some block on, to lists of n bytes.
 func addBlocksPlain(lists [][]byte, n int, key *[32]byte, counter uint64) {
 	block, err := aes.NewCipher(key[:])
@@ -46,8 +50,9 @@ func addBlocksPlain(lists [][]byte, n int, key *[32]byte, counter uint64) {
 	}
 	var iv [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(iv[8:], counter)
-	// What passes through an interface moves to the heap. A copy keeps callers' buffers off it.
-	ctr, stream := cipher.NewCTR(block, iv[:]), make([]byte, min(n, 4096))
+	buffer := streamBuffers.Get().(*[4096]byte)
+	defer streamBuffers.Put(buffer)
+	ctr, stream := cipher.NewCTR(block, iv[:]), buffer[:min(n, len(buffer))]
 	for from := 0; from < n; from += len(stream) {
 		ctr.XORKeyStream(stream, stream)
 		for _, list := range lists {
