@@ -1,0 +1,45 @@
+//go:build !purego && !race
+
+package gf
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"runtime/debug"
+	"testing"
+	"unsafe"
+)
+
+// The assembly keeps round keys, and the end of the stream, on its stack.
+func TestStreamsLeaveNothingOnTheStack(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // the collector may shrink the stack
+	for path := range paths() {
+		if path == plain {
+			continue
+		}
+		key, stream := sha256.Sum256([]byte(path)), make([]byte, 63)
+		stack := stackAfter(stream, &key)
+		if bytes.Contains(stack, key[:16]) || bytes.Contains(stack, stream[48:]) {
+			t.Errorf("%s: the key or the stream is still on the stack", path)
+		}
+	}
+}
+
+// stackAfter returns what AddStream leaves below its caller's frame.
+//
+//go:noinline
+func stackAfter(dst []byte, key *[32]byte) []byte {
+	below := make([]byte, 2048)
+	growStack(len(dst))
+	var top byte
+	AddStream(dst, key)
+	copy(below, unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(&top), -len(below))), len(below)))
+	return below
+}
+
+//go:noinline
+func growStack(i int) byte {
+	var room [8192]byte
+	room[i]++
+	return room[i/2]
+}
