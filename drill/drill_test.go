@@ -119,6 +119,7 @@ func TestWorkloads(t *testing.T) {
 		{"standard", "deadlock", nil, nil},
 		{"standard", "outage", nil, nil},
 		{"standard", "quiet", noAbort, quiet},
+		{"tests", "widening", widening, nil},
 		{"tests", "steady", steady, steady},
 		{"tests", "jam", noJam, jam},
 		{"tests", "browsers", browsers, nil},

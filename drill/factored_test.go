@@ -61,6 +61,20 @@ func everyone(t *testing.T, d outcome) {
 	hasRoundOf(t, d, 10000)
 }
 
+// widening also demands that a server was killed between the close of a widened round and its publication.
+func widening(t *testing.T, d outcome) {
+	noAbort(t, d)
+	widened := slices.DeleteFunc(slices.Clone(d.history.Rounds), func(r history.Event) bool { return len(r.Posts) < 2000 })
+	if len(widened) < 6 {
+		t.Errorf("only %d rounds had more posts than a sheet holds", len(widened))
+	}
+	if !slices.ContainsFunc(d.history.Faults, func(f history.FaultSpan) bool {
+		return f.Kind == "kill" && slices.ContainsFunc(widened, func(r history.Event) bool { return r.Closed < f.From && f.From < r.T })
+	}) {
+		t.Error("no server was killed while such a round was being opened")
+	}
+}
+
 func harmless(t *testing.T, d outcome) {
 	attacks(t, d)
 	noAbort(t, d)

@@ -122,16 +122,6 @@ func spam(client uint32) history.Event {
 	}
 }
 
-// nearlyOverfill is one post short of an excuse, with a third spammer that adds none.
-func nearlyOverfill(change func(*history.Event)) func(*scenario) {
-	return func(s *scenario) {
-		third := spam(attacker + 3)
-		change(&third)
-		s.overfill(2)
-		s.add(third)
-	}
-}
-
 func (s *scenario) fault(kind string, from, to float64, servers ...int) {
 	s.add(history.Event{Event: history.Fault, T: from, Servers: servers, Kind: kind, State: "on"},
 		history.Event{Event: history.Fault, T: to, Servers: servers, Kind: kind, State: "off"})
@@ -326,11 +316,7 @@ var violationCases = []violationCase{
 		s.round(5, func(e *history.Event) { e.Unrecovered = 1 })
 	}},
 	{"no_jam", "did not publish it", func(s *scenario) { s.w.Tables = federation.Factored; s.add(spam(attacker + 1)) }},
-	{"no_needless_abort", "aborted (overfull)", func(s *scenario) { s.overfill(2) }},
-	{"no_needless_abort", "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Client-- })},
-	{"no_needless_abort", "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Admitted = false })},
-	{"no_needless_abort", "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Round++ })},
-	{"no_needless_abort", "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Texts = nil })},
+	{"no_needless_abort", "aborted (overfull)", func(s *scenario) { s.overfill(3) }},
 	{"no_needless_abort", "aborted (overfull)", func(s *scenario) { s.round(5, abort(history.Overfull, 14)) }},
 	{"no_needless_abort", "round 9 aborted", func(s *scenario) {
 		s.fault("kill", 45, 55, 1, 2, 3)
@@ -541,9 +527,8 @@ func TestManyViolationsAreCounted(t *testing.T) {
 
 func TestValidHistories(t *testing.T) {
 	for name, change := range map[string]func(*scenario){
-		"plain":                   func(*scenario) {},
-		"overfull":                func(s *scenario) { s.round(5, abort(history.Overfull, 15)) },
-		"overfull factored table": func(s *scenario) { s.overfill(3) },
+		"plain":    func(*scenario) {},
+		"overfull": func(s *scenario) { s.round(5, abort(history.Overfull, 15)) },
 		"outage": func(s *scenario) {
 			s.fault("kill", 45, 100, 1, 2, 3)
 			s.pauseAfter(5, 55)

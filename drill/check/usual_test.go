@@ -143,8 +143,7 @@ var usualViolationCases = []violationCase{
 	{"no_needless_abort", "gave_up", round(3, abort(history.GaveUp, 0))},
 	{"no_needless_abort", "overfull", round(3, abort(history.Overfull, 14))},
 	{"no_needless_abort", "too_few", both(round(3, abort(history.TooFew, 0)), round(3, participants(4)))},
-	{"no_needless_abort", "overfull", both(factored, overfull, spammers(30))},
-	{"no_needless_abort", "overfull", both(factored, overfull, spammers(30), spammers(1))},
+	{"no_needless_abort", "overfull", both(factored, overfull, spammers(31))},
 	{"nobody_shut_out", "without 1", thin},
 	{"nobody_shut_out", "without 1", both(thin, fault("kill", 70, 80, 1, 2, 3))},
 	{"nobody_shut_out", "without 1", // a liar, but never three faulty at once
@@ -176,7 +175,6 @@ func TestValidHistoriesAtTheUsualPeriod(t *testing.T) {
 	for name, change := range map[string]mutation{
 		"plain":                               both(),
 		"factored":                            factored,
-		"overfull factored table":             both(factored, overfull, spammers(31)),
 		"thinned by a liar who is needed":     both(thin, fault("censor", 35, never, 7), fault("kill", 70, never, 1, 2)),
 		"a measured dropout":                  both(thin, dropouts(1)),
 		"a dropout, not measured":             both(thin, func(s *scenario) { s.w.Dropout = 0.1 }),
