@@ -62,6 +62,8 @@ Commit cd2b45a has all of these.
 | `isOutvoted`, `VotesAgainst` | `TestAnUpgradeDoesNotSplitTheVotesOnAThinRound`, `TestVotesAgainstAVerdict` |
 | Replacing a ClockVote | `TestClockVotesPlantedBeforeAnUpgradeLeaveNoLastingTrace`, half of `TestOnlyALaterClockVoteReplacesAPendingOne` |
 | A snapshot's flags and optional parts | `TestASnapshotsUpgradeNamesARound`, `TestASnapshotHasNoEmptyClockState`, `TestASnapshotLeavesOutAnEmptyListOfAudits`, `TestASnapshotLeavesOutAnEmptyListOfEndVotes` |
+| Reading CometBFT's own log of votes: `rotatedWALs`, `backsLock` | `TestAnOlderProgramsIgnoredVotesDoNotHideAMajority`, most of `TestAnOlderProgramsVotesAreTakenOver` |
+| The `progress` file of `lanternwall/2` | `TestAMarkInTheEarlierFormIsTakenOver`, which now has today's form |
 | An `owner` file with one line. cd2b45a has rewritten each | |
 
 **A surprise.** Most tests of a server's vote to close never logged Upgrade. So they ran under rules that no federation had, in which Absent counted for nothing.

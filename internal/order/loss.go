@@ -28,10 +28,15 @@ func (c *chain) recallVotes() error {
 	c.loss.signed = marked.signed
 	// The peers may lack the marked block, if the precommit that decided it never reached them.
 	height := max(c.state.LastBlockHeight, marked.height-1)
-	copied, err := c.readBallots(c.wal.files[1:], height)
-	if last := lastSigned(copied.ballots); copied.version == walVersion && !last.before(c.wal.lastSigned()) {
-		c.wal.ballots, c.loss.copied, c.loss.since = copied.ballots, last, max(height, copied.since)
+	for _, path := range c.wal.files[1:] { // the copy, if there is a mark
+		copied, err := c.readBallots(path, height)
+		if err != nil {
+			return err
+		}
+		if last := lastSigned(copied.ballots); copied.version == walVersion && !last.before(c.wal.lastSigned()) {
+			c.wal.ballots, c.loss.copied, c.loss.since = copied.ballots, last, max(height, copied.since)
+		}
 	}
 	c.wal.dropLocksWithoutBlocks()
-	return err
+	return nil
 }

@@ -29,9 +29,8 @@ type progress struct {
 	// forgotten is the last height that lost votes can have been for. It is unknown until the server may sign.
 	forgotten int64
 
-	marked      [2]mark // the file's two slots
-	currentForm bool    // the file has slots of slotSize
-	permitUsed  bool
+	marked     [2]mark // the file's two slots
+	permitUsed bool
 }
 
 // The mark has two slots, each in a sector of its own. The older is overwritten, so a power cut
@@ -39,8 +38,6 @@ type progress struct {
 const (
 	slotSpacing = 4096
 	slotSize    = 32 + 8 + 13 + 4
-	// The protocol lanternwall/2 marked no step.
-	earlierSlotSize = slotSize - 13
 )
 
 // A mark is how far a server has got. Neither part ever goes back.
@@ -62,9 +59,7 @@ func (m mark) slot(id [32]byte) []byte {
 
 func parseSlot(slot []byte) (id [32]byte, m mark, intact bool) {
 	id, m.height = [32]byte(slot), int64(binary.BigEndian.Uint64(slot[32:]))
-	if len(slot) == slotSize {
-		m.signed = step{int64(binary.BigEndian.Uint64(slot[40:])), int32(binary.BigEndian.Uint32(slot[48:])), cmtproto.SignedMsgType(slot[52])}
-	}
+	m.signed = step{int64(binary.BigEndian.Uint64(slot[40:])), int32(binary.BigEndian.Uint32(slot[48:])), cmtproto.SignedMsgType(slot[52])}
 	end := len(slot) - crc32.Size
 	return id, m, crc32.ChecksumIEEE(slot[:end]) == binary.BigEndian.Uint32(slot[end:])
 }
@@ -97,10 +92,9 @@ func (p *progress) load(height int64, empty bool) error {
 
 // parseMark reports whether the mark is intact. The mark of another log counts as absent.
 func (p *progress) parseMark(b []byte) (intact bool) {
-	size := len(b) - slotSpacing
-	if p.currentForm = size == slotSize; p.currentForm || size == earlierSlotSize {
+	if len(b) == slotSpacing+slotSize {
 		for i := range p.marked {
-			id, m, sound := parseSlot(b[i*slotSpacing:][:size])
+			id, m, sound := parseSlot(b[i*slotSpacing:][:slotSize])
 			if intact = intact || sound; sound && id == p.cfg.ID {
 				p.marked[i] = m
 			}
@@ -157,9 +151,9 @@ func (p *progress) writeMark(m mark) error {
 	if err == nil {
 		defer f.Close()
 	}
-	if err != nil || !p.currentForm || p.newest() == (mark{}) {
+	if err != nil || p.newest() == (mark{}) {
 		if err = durable.WriteFile(p.cfg.Mark, slices.Concat(slot, make([]byte, slotSpacing-slotSize), slot)); err == nil {
-			p.marked, p.currentForm = [2]mark{m, m}, true
+			p.marked = [2]mark{m, m}
 		}
 		return err
 	}

@@ -1,8 +1,6 @@
 package order
 
 import (
-	"encoding/binary"
-	"hash/crc32"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -12,19 +10,15 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
-// If it counted as damaged, every upgraded server would be lost, and none would sign until all seven ran.
-func TestAMarkInTheEarlierFormIsTakenOver(t *testing.T) {
+func TestTheNewerSlotOfAMarkCounts(t *testing.T) {
 	cfg := &Config{Dir: t.TempDir(), Mark: filepath.Join(t.TempDir(), "mark"), ID: [32]byte{1}, Logger: slog.New(slog.DiscardHandler)}
-	slot := func(height uint64) []byte {
-		b := binary.BigEndian.AppendUint64(cfg.ID[:], height)
-		return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
-	}
+	slot := func(height int64) []byte { return mark{height: height}.slot(cfg.ID) }
 	loaded := func(height int64) *progress {
 		p := &progress{cfg: cfg}
 		p.load(height, false)
 		return p
 	}
-	for _, heights := range [][2]uint64{{8, 9}, {9, 8}} {
+	for _, heights := range [][2]int64{{8, 9}, {9, 8}} {
 		file := slices.Concat(slot(heights[0]), make([]byte, slotSpacing-len(slot(0))), slot(heights[1]))
 		must.Get(0, os.WriteFile(cfg.Mark, file, 0o600))
 		if !loaded(8).lost.Load() {

@@ -57,7 +57,7 @@ var assumptions = []struct{ that, test string }{
 	{"its peers send again the votes of the step that it is at, and each makes it look at that step", "TestAReplayKeepsEveryLock"},
 	{"its locked block is the one that it precommits, when it asks for the signature", "TestALockOutlivesARestart"},
 	{"it takes no signature from a signer that returns an error", "TestNoVoteLeavesUnsaved"},
-	{"it encodes the records of a write-ahead log as before", "TestAnOlderProgramsVotesAreTakenOver"},
+	{"it encodes the records of a write-ahead log as before", "TestFalseVotesInTheFileAreIgnored"},
 	// chain.go, encoding.go
 	{"at power 10, no rule for the median that it accepts lets two servers set the time", "TestTrapTwoClocksCannotSetTheTime"},
 	{"it encodes blocks, commits, votes and its state as before, so that old and new servers agree", "TestVectors"},

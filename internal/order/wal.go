@@ -15,7 +15,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 
@@ -32,7 +31,7 @@ import (
 // walLimit is how many bytes the file may hold that are no longer needed.
 const walLimit = 1 << 20
 
-// walVersion is in the file's first record. The files of lanternwall/4 and of CometBFT have none.
+// walVersion is in the file's first record.
 const walVersion = "lanternwall votes 1"
 
 // A wal is our write-ahead log (WAL): what we have signed at the heights that are not yet decided.
@@ -40,7 +39,7 @@ const walVersion = "lanternwall votes 1"
 //
 // CometBFT's own WAL is switched off. That one records every input, junk too, and finds its lock
 // again only if a replay takes the path that the live engine took. This one records results.
-// It uses the same kinds of record, so it reads a file that CometBFT wrote.
+// It uses the same kinds of record.
 //
 // A second file with the same bytes is beside the mark, so that the votes outlive the folder: see [loss].
 // The copy in memory is authoritative while the process lives. It belongs to the chain's writer.
@@ -49,7 +48,6 @@ type wal struct {
 	files   []string         // the one in dir, and then its copy
 	mark    func(mark) error // is told of each step that has been saved, before its signature leaves
 	self    int32            // our place among the validators
-	rotated []string         // files that an older program left, until the first rewrite
 	decided int64            // the newest height whose block is durable
 	ballots map[int64]*ballot
 	size    int64 // of each file
@@ -206,11 +204,6 @@ func (w *wal) rewrite(decided int64) error {
 		return err
 	}
 	w.size, w.slack = int64(len(records)), 0
-	for ; len(w.rotated) > 0; w.rotated = w.rotated[1:] {
-		if err := durable.Remove(w.rotated[0]); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 
@@ -282,14 +275,7 @@ func (c *chain) loadWAL() error {
 	if c.cfg.Mark != "" {
 		w.files = append(w.files, VotesCopy(c.cfg.Mark))
 	}
-	for _, dir := range []string{w.dir, filepath.Dir(walPath(w.dir))} {
-		paths, err := rotatedWALs(dir)
-		if err != nil {
-			return err
-		}
-		w.rotated = append(w.rotated, paths...)
-	}
-	found, err := c.readBallots(append(slices.Clone(w.rotated), walPath(w.dir)), height)
+	found, err := c.readBallots(walPath(w.dir), height)
 	if err != nil {
 		return err
 	}
@@ -302,7 +288,7 @@ func (c *chain) loadWAL() error {
 	return nil
 }
 
-// walContents is what some files hold, up to the first record that is not intact.
+// walContents is what a file holds, up to the first record that is not intact.
 type walContents struct {
 	ballots map[int64]*ballot
 	version string
@@ -311,13 +297,12 @@ type walContents struct {
 	corrupt bool
 }
 
-// readBallots reads the ballots after a height. It holds one record at a time, so its memory does
-// not depend on the junk in a file that CometBFT wrote.
-func (c *chain) readBallots(paths []string, height int64) (found walContents, err error) {
+// readBallots reads the ballots after a height.
+func (c *chain) readBallots(path string, height int64) (found walContents, err error) {
 	w := &wal{self: c.validatorIndex(c.cfg.Self), ballots: map[int64]*ballot{}}
 	found.since = math.MaxInt64
 	// Our own messages come first, because they say which of the others matter.
-	corrupt, err := readWAL(paths, func(m *cmtcons.WALMessage) {
+	corrupt, err := readWAL(path, func(m *cmtcons.WALMessage) {
 		found.version = cmp.Or(found.version, m.GetEventDataRoundState().GetStep())
 		if end := m.GetEndHeight(); end != nil {
 			found.since, found.ended = min(found.since, end.Height), max(found.ended, end.Height)
@@ -335,7 +320,7 @@ func (c *chain) readBallots(paths []string, height int64) (found walContents, er
 	if err != nil {
 		return found, err
 	}
-	corruptNow, err := readWAL(paths, func(m *cmtcons.WALMessage) {
+	corruptNow, err := readWAL(path, func(m *cmtcons.WALMessage) {
 		if info := m.GetMsgInfo(); info == nil {
 			return
 		} else if p := info.Msg.GetBlockPart(); p != nil && w.ballots[p.Height] != nil {
@@ -343,7 +328,7 @@ func (c *chain) readBallots(paths []string, height int64) (found walContents, er
 			w.ballots[p.Height].parts.AddPart(must.Get(types.PartFromProto(&p.Part)))
 		} else if v := info.Msg.GetVote().GetVote(); v != nil && w.ballots[v.Height] != nil &&
 			v.ValidatorIndex != w.self && voteStep(v).before(w.ballots[v.Height].last) {
-			if vote := c.verifiedVote(v); vote != nil && !w.ballots[v.Height].backsLock(slotOf(vote), w.self) {
+			if vote := c.verifiedVote(v); vote != nil {
 				w.ballots[v.Height].votes[slotOf(vote)] = vote
 			}
 		}
@@ -362,13 +347,6 @@ func (w *wal) dropLocksWithoutBlocks() {
 	}
 }
 
-// backsLock reports whether a slot has a vote for the block that we precommitted in its round. In a
-// file that CometBFT wrote, a liar's other vote may follow, which the engine ignored.
-func (b *ballot) backsLock(at slot, self int32) bool {
-	v, own := b.votes[at], b.votes[slot{step{at.height, at.round, cmtproto.PrecommitType}, self}]
-	return v != nil && own != nil && !own.BlockID.IsZero() && v.BlockID.Equals(own.BlockID)
-}
-
 func (c *chain) isOwnProposal(p *cmtproto.Proposal) bool {
 	return ed25519.Verify(c.cfg.Keys[c.cfg.Self-1], types.ProposalSignBytes(c.chainID, p), p.Signature)
 }
@@ -383,53 +361,35 @@ func (c *chain) verifiedVote(pb *cmtproto.Vote) *types.Vote {
 	return v
 }
 
-// rotatedWALs lists the older parts of a WAL that CometBFT wrote, oldest first.
-func rotatedWALs(dir string) (paths []string, err error) {
-	files, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	for _, f := range files {
-		if n, ok := strings.CutPrefix(f.Name(), "wal."); ok && strings.Trim(n, "0123456789") == "" {
-			paths = append(paths, filepath.Join(dir, f.Name()))
-		}
-	}
-	slices.SortStableFunc(paths, func(a, b string) int { return len(a) - len(b) })
-	return paths, nil
-}
-
-// readWAL passes to f the records of some files, up to the first that is not intact. It reports
+// readWAL passes to f the records of a file, up to the first that is not intact. It reports
 // whether it met more than the torn end of an append. A bad sector counts as corruption.
-func readWAL(paths []string, f func(*cmtcons.WALMessage)) (corrupt bool, err error) {
-	torn := false
-	for _, path := range paths {
-		file, err := os.Open(path)
-		if errors.Is(err, fs.ErrNotExist) {
+func readWAL(path string, f func(*cmtcons.WALMessage)) (corrupt bool, err error) {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	r, torn := &stickyReader{r: bufio.NewReader(file)}, false
+	for decoder := consensus.NewWALDecoder(r); !torn; {
+		start := r.offset
+		m, err := decoder.Decode()
+		if err == io.EOF {
+			break
+		} else if err == nil {
+			f(must.Get(consensus.WALToProto(m.Msg)))
 			continue
-		} else if err != nil {
-			return false, err
 		}
-		defer file.Close()
-		r := &stickyReader{r: bufio.NewReader(file)}
-		for decoder := consensus.NewWALDecoder(r); !torn; {
-			start := r.offset
-			m, err := decoder.Decode()
-			if err == io.EOF {
-				break
-			} else if err == nil {
-				f(must.Get(consensus.WALToProto(m.Msg)))
-				continue
-			}
-			torn = true
-			if r.err == nil || r.err == io.EOF {
-				r = &stickyReader{r: io.NewSectionReader(file, start, math.MaxInt64)}
-			}
+		torn = true
+		if r.err == nil || r.err == io.EOF {
+			r = &stickyReader{r: io.NewSectionReader(file, start, math.MaxInt64)}
 		}
-		if torn && holdsRecord(r) || errors.Is(r.err, syscall.EIO) {
-			return true, nil
-		} else if r.err != io.EOF {
-			return false, r.err
-		}
+	}
+	if torn && holdsRecord(r) || errors.Is(r.err, syscall.EIO) {
+		return true, nil
+	} else if r.err != io.EOF {
+		return false, r.err
 	}
 	return false, nil
 }

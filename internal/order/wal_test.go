@@ -14,7 +14,6 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
-	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
@@ -56,45 +55,18 @@ func signedVote(c *chain, server int, at step, id types.BlockID) *types.Vote {
 	return must.Get(types.VoteFromProto(new(replayWorld).vote(c, server, at, id).Vote))
 }
 
-// An older program left CometBFT's own WAL: in rotated files, full of a liar's junk, and with a
-// record at which a replay would panic.
-func TestAnOlderProgramsVotesAreTakenOver(t *testing.T) {
+func TestFalseVotesInTheFileAreIgnored(t *testing.T) {
 	s := newSingleEngine(t, 7)
-	id, dir, c := s.lock(), s.dir(7), s.log.chain
-	s.e.stop()
-	part := types.NewPartSetFromData(make([]byte, types.BlockPartSizeBytes), types.BlockPartSizeBytes).GetPart(0)
+	id, c := s.lock(), s.log.chain
 	forged := signedVote(c, 3, step{1, s.round, prevote}, types.BlockID{})
 	forged.Signature[0] ^= 1
 	foreign := signedVote(c, 7, step{1, s.round + 1, prevote}, types.BlockID{})
 	foreign.Signature[0] ^= 1
-	junk := bytes.Repeat(messageRecord(&cmtcons.BlockPart{Height: 1, Part: *must.Get(part.ToProto())}, "1"), 256)
-	poison := walRecord(must.Get(consensus.WALFromProto(&cmtcons.WALMessage{Sum: &cmtcons.WALMessage_TimeoutInfo{
-		TimeoutInfo: &cmtcons.TimeoutInfo{Height: 1, Round: s.round, Step: uint32(cstypes.RoundStepCommit)}}})))
-	must.Get(0, os.Rename(walPath(dir), filepath.Join(dir, "wal.000")))
-	must.Get(0, os.WriteFile(filepath.Join(dir, "wal.001"), junk, 0o600))
-	must.Get(0, os.WriteFile(walPath(dir)+".002", junk, 0o600))
-	must.Get(0, os.WriteFile(walPath(dir), slices.Concat(voteRecord(forged, "1"), voteRecord(foreign, ownID), poison), 0o600))
-
-	before := liveHeap()
-	s.restart(func() {})
-	if grown := liveHeap() - before; grown > int64(len(junk)) {
-		t.Errorf("holds %d MiB more after reading the junk", grown>>20)
-	}
-	runtime.KeepAlive(junk)
-	s.wantLock(id)
 	s.restart(func() {
-		if total := s.diskUse(7); total > 100<<10 {
-			t.Errorf("the folder still holds %d bytes", total)
-		}
+		saved := must.Get(os.ReadFile(walPath(s.dir(7))))
+		must.Get(0, os.WriteFile(walPath(s.dir(7)), slices.Concat(saved, voteRecord(forged, "1"), voteRecord(foreign, ownID)), 0o600))
 	})
 	s.wantLock(id)
-}
-
-func liveHeap() int64 {
-	var m runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&m)
-	return int64(m.HeapAlloc)
 }
 
 // The engine recovers from a panic, and stops. The next has the lock, and not what caused the panic.
@@ -260,20 +232,6 @@ func TestABadSectorInTheVotesIsNamedAndReplaced(t *testing.T) {
 	if len(reports) != 1 || !strings.Contains(reports[0], "engine/wal") {
 		t.Errorf("two starts reported %q", reports)
 	}
-}
-
-// CometBFT wrote down the votes that it ignored too. Without the majority behind a lock, a server
-// that is locked on an older block is never freed, and five honest servers cannot decide.
-func TestAnOlderProgramsIgnoredVotesDoNotHideAMajority(t *testing.T) {
-	t.Parallel()
-	s := newSingleEngine(t, 7)
-	id := s.lock()
-	s.restart(func() {
-		ignored := voteRecord(signedVote(s.log.chain, 1, step{1, s.round, prevote}, types.BlockID{}), "1")
-		saved := must.Get(os.ReadFile(walPath(s.dir(7))))
-		must.Get(0, os.WriteFile(walPath(s.dir(7)), slices.Concat(ignored, saved, ignored), 0o600))
-	})
-	s.wantLock(id)
 }
 
 // A server that takes damage for a torn end would sign again, and not know that it has lost votes.
