@@ -32,7 +32,7 @@ Phones often close a tab without asking. The post is then lost as before, and th
 
 ## Tests
 
-`TestInBrowsers` has "closing too soon" and "cancelling and closing". `TestEntriesThatHaveEndedCannotBeMistakenForEachOther` has the names.
+`TestInBrowsers` has "closing too soon". `TestAfterAClosedTabThePageSaysToCancelAgain` has the lost Cancel. `TestEntriesThatHaveEndedCannotBeMistakenForEachOther` has the names.
 
 These were also played once in Chromium, with rounds of 30 s. The sleep was a stopped process.
 

@@ -36,7 +36,6 @@ func TestInBrowsers(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *testFederation){
 		"from the link to the bulletin": fromLinkToBulletin,
 		"a newsroom's page has guards":  guards,
-		"cancelling and closing":        cancellingAndClosing,
 		"closing too soon":              closingTooSoon,
 		"a damaged queue":               damagedQueue,
 		"two tabs":                      twoTabs,
@@ -209,9 +208,11 @@ func closingTooSoon(t *testing.T, r *testFederation) {
 	}
 }
 
-// The owner cancels, and closes the tab at once, whatever it asks. The period is 3 s, so the time to cancel is 6 s.
-func cancellingAndClosing(t *testing.T, r *testFederation) {
-	window := newPhone(t)
+// The owner cancels, and closes the tab at once, whatever it asks. The period is so long that the time to cancel never runs out.
+func TestAfterAClosedTabThePageSaysToCancelAgain(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	r, window := newTestFederation(t, time.Hour), newPhone(t)
 	p, closeTab := window.newTab()
 	defer closeTab()
 	p.open(r.link())
@@ -230,7 +231,7 @@ func cancellingAndClosing(t *testing.T, r *testFederation) {
 		t.Errorf("the page says %q", said)
 	}
 	p.press("#mine .cancel")
-	p.await(`$("#mine [data-step=cancelled]") !== null`)
+	p.sees("Cancelled.")
 }
 
 func damagedQueue(t *testing.T, r *testFederation) {
