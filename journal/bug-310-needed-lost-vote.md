@@ -35,17 +35,20 @@ The eight periods, the stepping in by numbers, and the reports' flag for a faili
 | Always wait | Three wiped data folders would need an operator, whose word is the unsafe way. |
 | Take the tip from five sound peers, and wait for two more blocks | The first design. It is safe: in the model, four peers or one block gave 3 repeated steps each. But two liars who vote and send no report keep the server out of a running log. |
 | Trust a mark of any age | A home from a backup of the file system would pass. The model found about 400 repeated steps. |
+| Trust a mark that is up to 64 blocks old | It would spare the word when three servers fail within seconds of each other. But a home from a copy of that age would pass too. Not built. |
 | Demand the marked block before the copy counts | The second design. A server can save a block, and die before its own precommit reaches a peer. With only five running, nobody could then decide that block. The copy now says from which height it is whole. |
 
 A hostile review of the design found that a mark whose write had failed would later be believed. Such a failure used to be a warning, and is now a disk error.
 
 ## Cost
 
-- A needed server waits if its home is lost too, or if a block was decided after it last signed. That takes three faults at once. The second case is easy to meet: the first draft of a test stopped three servers one after another, and met it.
+- A needed server waits if its home is lost too, or if a block was decided after it last signed. That takes three faults at once. The second case is easy to meet: two tests stopped three servers one after another, and met it. `TestWipedFifthServerCatchesUpAndKeepsExclusions` now has an operator for that.
 - Two liars can keep a lost server out while blocks come, by passing only their own.
 - Five lost homes need three words, where one was enough.
 - Each vote has a third sync, beside the first. Seven servers on three cores and one disk took a median of 26, 30 and 32 ms to commit a statement before, and 30, 32 and 32 ms after. Those are alternate runs of 80 statements on a busy machine.
   The copy does not share the mark's sync, because the mark is what shows that a file was cut short.
+
+With three data folders wiped or rolled back under load, in 19 faults, no server was named for signing twice, and no operator was needed.
 
 ## What stays open
 

@@ -231,7 +231,11 @@ func (g *testCluster) attend(ctx context.Context, n int) {
 		if s != nil && s.State.TakesPart() {
 			return
 		}
-		if s != nil && s.Waiting != nil && s.Waiting.Cause == health.WaitsForMissing && !g.noOperators.Load() &&
+		if s == nil || s.Waiting == nil || g.noOperators.Load() {
+			continue
+		}
+		needed := s.Waiting.Cause == health.WaitsForVotes && len(s.Waiting.Missing) >= federation.Faulty
+		if (needed || s.Waiting.Cause == health.WaitsForMissing) &&
 			!slices.ContainsFunc(s.Waiting.Missing, func(peer int) bool { return g.running[peer].Load() }) {
 			operator.Resume(ctx, g.Home(n), health.NewestRound(s.NextRound))
 		}
