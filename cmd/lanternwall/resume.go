@@ -16,7 +16,7 @@ func resumeCommand() *cobra.Command {
 rounds that it lacks. "lanternwall status" says so. Resume ends that wait.
 
 ROUND is the newest round that has come out, or "none". Take it from a mirror,
-and not from this server. The server refuses unless it is its own newest round.
+and not from this server. The server refuses unless its log ends at that round.
 If a later round exists, your word can begin a second bulletin: first read
 "A server waits" in the operators' guide.`,
 		Args: exactArgs(1),

@@ -237,7 +237,7 @@ func (g *testCluster) attend(ctx context.Context, n int) {
 		needed := s.Waiting.Cause == health.WaitsForVotes && len(s.Waiting.Missing) >= federation.Faulty
 		if (needed || s.Waiting.Cause == health.WaitsForMissing) &&
 			!slices.ContainsFunc(s.Waiting.Missing, func(peer int) bool { return g.running[peer].Load() }) {
-			operator.Resume(ctx, g.Home(n), health.NewestRound(s.NextRound))
+			operator.Resume(ctx, g.Home(n), health.NewestRound(s.RoundsOut()))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -41,4 +42,35 @@ func TestANeededServerAsksForTheWordOnlyWithoutItsVotes(t *testing.T) {
 	}
 	g.resume(g.round-1, 5)
 	g.waitServing(5)
+}
+
+// No server hands out a round until the log runs, so these three cannot fill their archives before the word.
+func TestThreeEmptyHomesTakeTheWordAfterAPowerCut(t *testing.T) {
+	slowtest.Mark(t)
+	g, three := startCluster(t, federation.DefaultTables), allServers[:3]
+	g.noOperators.Store(true)
+	newest := g.finishRound().Number
+	g.waitUntil("five have the round", func() bool { return g.status(4).FirstUnreplicated > newest })
+	g.stop(allServers...)
+	for _, n := range three {
+		must.Get(0, os.RemoveAll(g.dataDir(n)))
+		must.Get(0, os.Remove(filepath.Join(g.Home(n), homedir.ProgressFile)))
+	}
+	g.start(allServers...)
+	g.waitUntil("server 1 waits", func() bool { w := g.status(1).Waiting; return w != nil && w.Cause == health.WaitsForVotes })
+	status := g.status(1)
+	if advice := strings.Join(operator.Assess(&status).Advice, "\n"); !strings.Contains(advice, fmt.Sprint("--from ", newest)) {
+		t.Errorf("the advice is:\n%s", advice)
+	}
+	for round, want := range map[string]string{"none": "your source is behind", fmt.Sprint(newest + 1): "must not go on"} {
+		if _, err := operator.Resume(t.Context(), g.Home(1), round); !strings.Contains(fmt.Sprint(err), want) {
+			t.Fatalf("resume %s: %v", round, err)
+		}
+	}
+	if _, err := operator.Resume(t.Context(), g.Home(1), fmt.Sprint(newest)); err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range three {
+		g.waitPublished(newest, n)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 )
@@ -48,23 +49,27 @@ func (r *statusReporter) waiting(log order.Status) *health.Waiting {
 func (p *privatePort) handleWord(w http.ResponseWriter, req *http.Request) {
 	var word health.Word
 	json.NewDecoder(io.LimitReader(req.Body, maxWord)).Decode(&word) // what does not parse does not verify
-	log, held := p.log.Status(), p.status.archive.NextRound()
+	// The question is how far the log has gone, and a waiting server's archive can get no round from peers that have restarted.
+	// So the word may name any round from the newest that is known to be out, to the newest that the ledger has decided.
+	log, out := p.log.Status(), p.status.archive.NextRound()
+	var decided uint64
+	p.replica.View(func(l *ledger.Ledger) { out, decided = max(out, l.FirstRound()), max(out, l.NumFinal()) })
 	switch waiting := p.status.waiting(log); {
 	case waiting == nil:
 		http.Error(w, order.ErrNotHeld.Error(), http.StatusConflict)
 	case !ed25519.Verify(p.fed.Server(p.self).Identity, waiting.Signed(word.NextRound), word.Signature):
 		http.Error(w, "that word is for another server, or for a wait that has changed: check --home, and see `lanternwall status`", http.StatusConflict)
-	case word.NextRound > held:
+	case word.NextRound > decided:
 		http.Error(w, fmt.Sprintf("the newest round here is %s, so this server lacks published rounds and must not go on: "+
-			"start the servers that have them", health.NewestRound(held)), http.StatusConflict)
-	case word.NextRound < held:
+			"start the servers that have them", health.NewestRound(decided)), http.StatusConflict)
+	case word.NextRound < out:
 		http.Error(w, fmt.Sprintf("the newest round here is %s, so your source is behind and shows nothing: "+
-			"ask another mirror, or the other operators", health.NewestRound(held)), http.StatusConflict)
+			"ask another mirror, or the other operators", health.NewestRound(out)), http.StatusConflict)
 	default:
 		if err := p.log.Resume(log.Hold); err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 			return
 		}
-		p.status.logger.Warn("going on by the operator's word", "newest_round", health.NewestRound(held), "missing", waiting.Missing)
+		p.status.logger.Warn("going on by the operator's word", "newest_round", health.NewestRound(word.NextRound), "missing", waiting.Missing)
 	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // Resume tells the waiting server that runs from home to go on. newest is the number of the newest
-// round, or "none". The server refuses unless that is its own newest round.
+// round, or "none". The server refuses unless its log ends at that round.
 func Resume(ctx context.Context, home, newest string) (string, error) {
 	var word health.Word
 	if n, err := strconv.ParseUint(newest, 10, 63); err == nil {
@@ -70,8 +70,8 @@ func (r *Report) assessWaiting() {
 		r.advise("It waits for %s. No time ends that wait, so call their operators first.", strings.Join(names, " and "))
 	}
 	// A mirror's front page says nothing while no server can confirm it, but its rounds can be read.
-	read := fmt.Sprintf("`lanternwall read --server MIRROR_URL --from %d`", max(r.NextRound, 1)-1)
-	if newest := health.NewestRound(r.NextRound); r.Waiting.Cause == health.WaitsForTrails {
+	read := fmt.Sprintf("`lanternwall read --server MIRROR_URL --from %d`", max(r.RoundsOut(), 1)-1)
+	if newest := health.NewestRound(r.RoundsOut()); r.Waiting.Cause == health.WaitsForTrails {
 		r.advise("Ask the other operators whether they have rebuilt their servers, and whether any gave the word on old data. "+
 			"The newest round here is %[1]s. Check with %[2]s that a mirror has that round, and those after it. "+
 			"If all is right, run `lanternwall resume %[1]s`. See \"A server waits\" in the operators' guide.", newest, read)

@@ -38,3 +38,6 @@ func NewestRound(nextRound uint64) string {
 	}
 	return fmt.Sprint(nextRound - 1)
 }
+
+// RoundsOut returns how many rounds the server knows to be published, even if its archive lacks some.
+func (s *Status) RoundsOut() uint64 { return max(s.NextRound, s.FirstUnreplicated) }
