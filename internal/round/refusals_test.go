@@ -271,7 +271,7 @@ func TestAFeedThatBreaksTheRulesIsLeft(t *testing.T) {
 		"a step twice":     {&wire.Share{}, &wire.Share{}},
 		"no such step":     {&wire.Share{Step: 1}},
 		"too long a share": {&wire.Share{Bytes: []byte("longer")}},
-		"no such fact":     {&wire.Witness{Fact: uint8(ledger.NumFacts)}},
+		"no such fact":     {&wire.Witness{Fact: uint32(ledger.CheckFact(0, 5))}},
 		"a fact twice":     {&wire.Witness{}, &wire.Witness{}},
 		"a request":        {&wire.WantSum{}},
 	} {

@@ -94,8 +94,18 @@ func withServerAfter(t *testing.T, name string, before, test func(*testServer)) 
 // publishOpening puts the two rounds in the archive that carry the first terms.
 func (s *testServer) publishOpening() {
 	for _, opening := range s.Ledger.Rounds()[:number] {
-		s.archive.Append(s.bulletin.Add(opening.Record()))
+		s.archive.Append(s.bulletin.Add(s.withTerms(opening.Record())))
 	}
+}
+
+// withTerms returns the record of a final round as it is signed.
+func (s *testServer) withTerms(r record.Record) record.Record {
+	for _, view := range s.Ledger.Rounds() {
+		if view.Number == r.Number {
+			r.Next = view.Next
+		}
+	}
+	return r
 }
 
 // quiesce lets the server do all that it will without further input.
@@ -239,7 +249,8 @@ func (s *testServer) NewTable(r *round.Round) round.Table {
 }
 
 func (byteTable) Layout() round.Layout {
-	return round.Layout{Claim: 1, Body: 1, Attachment: 1, Sum: 16, Share: func(_, _ int) int { return 5 }, Steps: []string{"only"}}
+	return round.Layout{Claim: 1, Body: 1, Attachment: 1, Sum: 16, Steps: []string{"only"},
+		Share: func(step, _ int) int { return map[int]int{0: 5}[step] }, Reveals: func(int) int { return 0 }}
 }
 
 func (byteTable) Check(h *submission.Header, server int, attachment []byte) error {
@@ -312,6 +323,10 @@ func (l byteTable) Audit(ctx context.Context) (v record.Verdict, sum []byte, err
 }
 
 func (byteTable) Forget() {}
+
+func (byteTable) ServeProducts(context.Context, int, *wire.WantProducts, round.Replier) error {
+	return nil
+}
 
 func (byteTable) Adopt(v record.Verdict, sum []byte) bool { return sha256.Sum256(sum) == v.Sum }
 

@@ -1,6 +1,7 @@
 package round_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"slices"
 	"testing"
@@ -26,6 +27,7 @@ func (s *testServer) confirm(r record.Record) {
 
 // signs reports whether the server co-signs a record, given four other signatures on it.
 func (s *testServer) signs(r record.Record) bool {
+	r = s.withTerms(r)
 	body, _, _ := s.archive.Draft(&r)
 	for _, by := range five[:4] {
 		s.feed(by, &wire.Cosignature{Lines: must.Get(record.Cosign(fed.Federation, fed.Key(by), body, time.Now()))})
@@ -40,11 +42,14 @@ func TestTrapPostsAreSignedOnlyOnceTheLogConfirmsThem(t *testing.T) {
 			ledger.Statement(ledger.Opened{Round: number, Hash: sha256.Sum256(result.Marshal())})) {
 			s.T.Fatalf("it has submitted %+v", s.Submitted)
 		}
-		if s.signs(result) {
+		ctx, cancel := context.WithTimeout(s.T.Context(), time.Second)
+		defer cancel()
+		var feed inbox
+		s.HandleRequest(ctx, 2, &wire.Subscribe{Round: number}, &feed)
+		if slices.ContainsFunc(feed.messages, func(m wire.Message) bool { _, is := m.(*wire.Cosignature); return is }) {
 			s.T.Fatal("it signed posts that five operators can still void")
 		}
-		s.confirm(result)
-		if s.archive.NextRound() != number+1 {
+		if s.confirm(result); !s.signs(result) {
 			s.T.Error("it did not sign the confirmed record")
 		}
 	})

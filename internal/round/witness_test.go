@@ -16,16 +16,16 @@ import (
 
 // witness has peers say that their ledgers have the same fact as the server's.
 func (s *testServer) witness(fact ledger.Fact, peers ...int) {
-	hash, _ := s.Ledger.Rounds()[number].HashFact(fact)
+	hash, _ := s.Ledger.Rounds()[number].HashFact(fact, ledger.Basis{})
 	for _, peer := range peers {
-		s.Feeds[peer] <- &wire.Witness{Fact: uint8(fact), Hash: hash}
+		s.Feeds[peer] <- &wire.Witness{Fact: uint32(fact), Hash: hash}
 	}
 	s.quiesce()
 }
 
 // witnessFork has a peer say that its ledger has another fact.
 func (s *testServer) witnessFork(fact ledger.Fact, peer int) {
-	s.feed(peer, &wire.Witness{Fact: uint8(fact), Hash: [32]byte{1}})
+	s.feed(peer, &wire.Witness{Fact: uint32(fact), Hash: [32]byte{1}})
 }
 
 func TestTrapNoAuditBeginsUntilFiveLedgersHaveTheSameClose(t *testing.T) {
@@ -149,6 +149,11 @@ func TestAServerKnowsWhetherItHasTheTexts(t *testing.T) {
 	withServer(t, "opened", func(s *testServer) {
 		if before := s.HasTexts(number); before || s.open().Outcome != record.Published || !s.HasTexts(number) || s.HasTexts(9) {
 			s.T.Errorf("it had them before: %v, and after: %v", before, s.HasTexts(number))
+		}
+	})
+	withServer(t, "being widened", func(s *testServer) {
+		if s.round.Locked(s.round.NoteTexts); !s.HasTexts(number) {
+			s.T.Error("it would let its operator void a round that it can finish")
 		}
 	})
 	withServer(t, "opened before a restart", func(s *testServer) {
