@@ -20,6 +20,11 @@ const (
 	maxWindow = 64
 )
 
+// window returns how many slices of that size are revealed at a time.
+func (k Kind) window(size int) int {
+	return min(max(k.Window/(federation.Size*size), minWindow), maxWindow)
+}
+
 // Texts reveals the sheet, and widens it if it does not peel. The server goes on helping its peers
 // until the round has ended. From then on the record is on three honest disks, or void.
 func (f *factoredTable) Texts(_ context.Context, result *record.Record) error {
@@ -33,7 +38,6 @@ func (f *factoredTable) Texts(_ context.Context, result *record.Record) error {
 	if err != nil {
 		return err
 	}
-	r.NoteTexts()
 	r.MarkStage("sheet")
 	var w *tally.Widening
 	var basis ledger.Basis
@@ -74,7 +78,7 @@ type widening struct {
 func widen(s *reveals, w *tally.Widening, basis ledger.Basis) ([]byte, error) {
 	r, g := s.r, &widening{s: s, w: w, hashes: make([][32]byte, w.Slices())}
 	s.basis = basis
-	s.window = min(max(s.kind.Window/(federation.Size*w.Slice(0).Size()), minWindow), maxWindow)
+	s.window = s.kind.window(w.Slice(0).Size())
 	for i := range w.Slices() {
 		s.add(w.Slice(i))
 	}

@@ -8,8 +8,6 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/factored/claim"
-	"github.com/lanternwall/lanternwall/internal/factored/gf"
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
@@ -24,29 +22,33 @@ func idleTable() *factoredTable {
 	fed := federationtest.New(federationtest.Options{Tables: federation.Factored})
 	host := &round.Host{Config: round.Config{Federation: fed.Federation},
 		Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}, Self: 1}
-	return Kind{}.NewTable(&round.Round{Host: host, Terms: record.Terms{Capacity: federation.MinWidth}}).(*factoredTable)
+	return Standard.NewTable(&round.Round{Host: host}).(*factoredTable)
 }
 
 func TestOnlyTheVerdictsSumIsAdopted(t *testing.T) {
 	f := idleTable()
-	r, empty := f.tallyRound(), make([]byte, table.Width(federation.MinWidth).Cells()*2*gf.ElementSize)
-	named, _ := r.NewSum(claim.Coin{1}, empty)
-	other, _ := r.NewSum(claim.Coin{2}, empty)
-	f.Locked(func() {
-		if v := (record.Verdict{Sum: r.HashSum(named.Bytes())}); f.Adopt(v, other.Bytes()) || !f.Adopt(v, named.Bytes()) {
-			t.Error("want the named sum, and no other")
+	for name, c := range map[string]struct {
+		named, offered []byte
+		adopted        bool
+	}{
+		"the named coin": {make([]byte, 32), make([]byte, 32), true},
+		"another coin":   {make([]byte, 32), append(make([]byte, 31), 1), false},
+		"no coin":        {make([]byte, 31), make([]byte, 31), false},
+	} {
+		if f.Adopt(record.Verdict{Sum: f.tallyRound().HashSum(c.named)}, c.offered) != c.adopted {
+			t.Errorf("%s: want %v", name, c.adopted)
 		}
-	})
+	}
 }
 
 func TestTheAuditWaitsForEveryBucket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := idleTable()
-		f.Buckets = make([][]receipt.SubmissionID, 1)
+		f.r.Buckets = make([][]receipt.SubmissionID, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		f.Locked(func() {
-			if _, err := f.awaitShares(ctx); err == nil {
+		f.r.Locked(func() {
+			if _, err := f.awaitClosed(ctx); err == nil {
 				t.Error("it went on without a bucket's shares")
 			}
 		})
@@ -57,10 +59,10 @@ func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
 	one, two, three := receipt.Contributor(1), receipt.Contributor(2), receipt.Contributor(3)
 	for _, admitted := range [][]receipt.SubmissionID{{{Client: one}, {Client: two}, {Client: three}}, {{Client: one}, {Client: two}, {Client: 9}}} {
 		f := idleTable()
-		f.Buckets = [][]receipt.SubmissionID{admitted}
+		f.r.Buckets = [][]receipt.SubmissionID{admitted}
 		ended, cancel := context.WithCancel(t.Context())
 		cancel() // so that any wait fails
-		f.Locked(func() {
+		f.r.Locked(func() {
 			if v, _, err := f.Audit(ended); err != nil || v.Outcome != record.TooFew {
 				t.Errorf("with %d clients: %v, %v", len(f.clients()), v.Outcome, err)
 			}
@@ -68,39 +70,38 @@ func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
 	}
 }
 
-// Only members who enrolled after the terms were made can outnumber the table's limit.
-func TestNothingIsOpenedWithoutRoomForEveryClient(t *testing.T) {
-	const limit = federation.PostsPerWidth * federation.MinWidth
-	for _, c := range []struct {
-		clients uint32
-		aborted bool
-	}{{limit, false}, {limit + 1, true}} {
-		f := idleTable()
-		admitted := []receipt.SubmissionID{{Client: receipt.Contributor(1)}, {Client: receipt.Contributor(2)}, {Client: receipt.Contributor(3)}}
-		for client := range c.clients {
-			admitted = append(admitted, receipt.SubmissionID{Client: client + 1})
-		}
-		f.Buckets = [][]receipt.SubmissionID{admitted}
-		ended, cancel := context.WithCancel(t.Context())
-		cancel() // so that the first wait of an audit fails
-		f.Locked(func() {
-			if v, _, err := f.Audit(ended); (err == nil && v.Outcome == record.Overfull) != c.aborted {
-				t.Errorf("%+v: %v, %v", c, v.Outcome, err)
-			}
-		})
+func TestTheLedgerHasRoomForEverySlice(t *testing.T) {
+	if ledger.SliceSize != Standard.Shape.Slice {
+		t.Errorf("the ledger's slices have %d participants, and the table's %d", ledger.SliceSize, Standard.Shape.Slice)
 	}
 }
 
-func TestTheTextsWaitForThisServersProductShare(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, result := idleTable(), &record.Record{Verdict: record.Verdict{Outcome: record.Published, Count: 1}}
-		f.texts = &pendingTexts{ballot: ledger.VerdictVote{Verdict: result.Verdict}.Ballot(f.Federation)}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		f.Locked(func() {
-			if f.Texts(ctx, result) == nil {
-				t.Error("it went on without it")
-			}
-		})
-	})
+// A peer's feed is refused at a step that has no size, before anything is stored.
+func TestOnlyARoundsOwnStepsHaveASize(t *testing.T) {
+	const clients = 2*table.StandardSlice + 1
+	layout := idleTable().Layout()
+	for step, want := range map[int]int{
+		StepCoin: 32, StepClaims: 160 * clients, StepTests: 8 * clients,
+		CheckStep(PlaceSheet, 5, PartCoin): 32, CheckStep(PlaceSheets, 7, PartBlinded): 16 * clients,
+		CheckStep(PlaceSlice, 6, PartBlinded): 32 * table.StandardSlice, CheckStep(PlaceSlice+2, 7, PartSketch): 8,
+		CheckStep(PlaceSlice+3, 5, PartCoin): 0, 1<<31 - 1: 0,
+	} {
+		if got := layout.Share(step, clients); got != want {
+			t.Errorf("step %d may have %d bytes, want %d", step, got, want)
+		}
+	}
+	if got := layout.Reveals(clients); got != 5 {
+		t.Errorf("it allows for %d reveals", got)
+	}
+}
+
+// The window bounds the memory only if two slices fit in it, for any crowd that has numbers.
+func TestTheWindowFitsItsBytes(t *testing.T) {
+	shape := Standard.Shape
+	for g := 2; g/2*shape.Room < ledger.MaxClients; g *= 2 {
+		size := shape.Slice * shape.WideSize(g)
+		if held := Standard.window(size) * federation.Size * size; held > Standard.Window {
+			t.Errorf("with %d sheets the window takes %d bytes", g, held)
+		}
+	}
 }

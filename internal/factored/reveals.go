@@ -194,6 +194,7 @@ func (s *reveals) accept(n int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.NoteTexts()
 	r.Spawn(func() { s.reportLiars(v, g) })
 	return g.accepted, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round/roundtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 // badForward returns a forward with a true header, and a packet that takes a decapsulation to
@@ -223,10 +224,15 @@ func TestUselessRoundsAreReadSlowly(t *testing.T) {
 				}
 			})
 			s.log(ledger.Published{Round: 1}, five...)
-			time.Sleep(15 * time.Second)
+			wasted := record.MaxRound // what is not a round may have been as long as one
+			if junk, ok := reply.(*wire.Round); ok {
+				wasted = len(junk.Bytes)
+			}
+			pause := time.Duration(wasted) * time.Second / (2 << 20)
+			time.Sleep(pause * 3 / 2)
 			s.Do(func() {})
 			if asked != 2 {
-				s.T.Errorf("it asked %d times in 15 s", asked)
+				s.T.Errorf("it asked %d times in %v", asked, pause*3/2)
 			}
 		})
 	}
@@ -236,7 +242,7 @@ func TestTrueRoundsAreReadWithoutAPause(t *testing.T) {
 	withServerAfter(t, "", func(*testServer) {}, func(s *testServer) {
 		var rounds []wire.Message
 		for _, opening := range s.Ledger.Rounds()[:number] {
-			rounds = append(rounds, &wire.Round{Bytes: s.bulletin.Add(opening.Record()).Bytes()})
+			rounds = append(rounds, &wire.Round{Bytes: s.bulletin.Add(s.withTerms(opening.Record())).Bytes()})
 		}
 		s.Do(func() {
 			s.replies = func(from int, request wire.Message) []wire.Message {

@@ -556,7 +556,7 @@ func TestOnlyTheVerdictsSumIsOpened(t *testing.T) {
 // aborted decides the round, and returns its record, which is all that is left to sign.
 func (s *testServer) aborted() record.Record {
 	s.decide(record.Verdict{Outcome: record.TooFew})
-	return s.Ledger.Rounds()[number].Record()
+	return s.withTerms(s.Ledger.Rounds()[number].Record())
 }
 
 func TestARoundNeedsFiveServersTrueCosignatures(t *testing.T) {

@@ -90,12 +90,18 @@ func (r *Round) saveRecord(encoded []byte, hash [32]byte) error {
 	return r.Write(RecordFile, encoded)
 }
 
-// NoteTexts says that this server has accepted a table with the round's texts in it, though it may
-// take a widening to read them all. Its operator must not vote to void the round.
-func (r *Round) NoteTexts() { r.textsSeen = true }
+// wideningPatience is for how many periods a widening may stand still, and the server still count as
+// having the texts. Without an end to that, a slice that three faults have stuck could never be voided.
+const wideningPatience = 120
+
+// NoteTexts says that this server has accepted a table with the round's texts in it, or has come a
+// step nearer to reading them all. Its operator must not vote to void the round.
+func (r *Round) NoteTexts() { r.textsAt = r.Now() }
 
 // hasTexts reports whether this server has opened the posts, in this run or an earlier one.
-func (r *Round) hasTexts() bool { return r.textsSeen || r.record != nil || r.read(RecordFile) != nil }
+func (r *Round) hasTexts() bool {
+	return r.Since(r.textsAt) < wideningPatience*r.Federation.Period || r.record != nil || r.read(RecordFile) != nil
+}
 
 func (r *Round) hasConfirmedRecord() bool { return r.Confirmed() && r.recordHash == r.RecordHash }
 

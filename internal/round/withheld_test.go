@@ -36,6 +36,7 @@ func TestALiarsNoticeNeitherDestroysATextNorStalls(t *testing.T) {
 					return nil
 				}
 			})
+			s.confirm(whole.Record) // only a final round counts as published
 			s.log(ledger.Published{Round: number}, five...)
 			time.Sleep(time.Minute)
 			if got := s.stored(); got.Complete() != honest {
@@ -76,6 +77,7 @@ func TestTrapAServerKeepsItsTextsUntilItHasTheRound(t *testing.T) {
 		less := s.bulletin.Without(whole, "a court order", 1)
 		s.decide(toPublish)
 		s.Do(func() { s.Files["record"] = whole.Record.Marshal() })
+		s.confirm(record.Record{}) // only a final round counts as published
 		s.log(ledger.Published{Round: number}, five...)
 		s.Do(func() {
 			s.replies = func(int, wire.Message) []wire.Message { return []wire.Message{&wire.Round{Bytes: less.Bytes()}} }

@@ -155,6 +155,9 @@ func TestAServerKnowsWhetherItHasTheTexts(t *testing.T) {
 		if s.round.Locked(s.round.NoteTexts); !s.HasTexts(number) {
 			s.T.Error("it would let its operator void a round that it can finish")
 		}
+		if time.Sleep(121 * fed.Period); s.HasTexts(number) {
+			s.T.Error("a widening that is stuck for good could never be voided")
+		}
 	})
 	withServer(t, "opened before a restart", func(s *testServer) {
 		s.Do(func() { s.Files["record"] = []byte("a record") })

@@ -123,6 +123,9 @@ func (e *connEnd) Send(m wire.Message) error {
 	}
 	for _, m := range messages {
 		e.transmit(encode(m))
+		if _, chunk := m.(*wire.Product); chunk && e.w.breaksAfterChunk {
+			e.Close()
+		}
 	}
 	return nil
 }
