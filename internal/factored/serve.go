@@ -67,7 +67,7 @@ func (s *reveals) serve(ctx context.Context, peer *requester, n, offset int, con
 	for offset < len(mine) && ctx.Err() == nil {
 		chunk, began := mine[offset:min(offset+s.kind.Chunk, len(mine))], r.Now()
 		err := r.Send(conn, &wire.Product{Reveal: uint32(n), Offset: uint32(offset), Bytes: chunk})
-		if offset < peer.sent[n] {
+		if offset < peer.sent[n] && err == nil { // waiting on a dead link has cost nothing
 			repeated += r.Since(began)
 		}
 		offset += len(chunk)

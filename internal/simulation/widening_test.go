@@ -67,6 +67,7 @@ func isProduct(m wire.Message, from int) bool {
 // and two liars could show each honest server a coin of their choice. So it must take no step of a check of the widening,
 // though the liars withhold their shares, and so every slice needs one. If its program has another shape, it must take no step at all.
 func TestAServerThatWidensDifferentlyJoinsNoCheck(t *testing.T) {
+	slowtest.Mark(t)
 	for name, fromTheStart := range map[string]bool{"another program": true, "a fault during the round": false} {
 		playWidening(t, name, 6, func(w *testCluster, k *factoredTables) {
 			own, joined := new(*k.Shape), false
