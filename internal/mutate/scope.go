@@ -23,7 +23,7 @@ var scopes = []scope{
 	{dir: "internal/archive"},
 	{dir: "internal/client/session", testedIn: []string{"client"}},
 	{dir: "internal/factored", testedIn: []string{"internal/server"}},
-	{dir: "internal/factored/...", ownFiles: []string{"simd_amd64.go", "simd_other.go", "stream_amd64.go", "stream_other.go"}},
+	{dir: "internal/factored/...", ownFiles: []string{"simd_amd64.go", "simd_other.go", "products_amd64.go"}},
 	{dir: "internal/ledger"},
 	{dir: "internal/ops/ceremony", ownFiles: []string{"ceremony.go"}},
 	{dir: "internal/order/...", ownFiles: []string{"disk.go", "progress.go", "resume.go", "wal.go"}},

@@ -43,20 +43,6 @@ func AddWeighted(dst []byte, lists [][]byte, weights []byte) {
 	}
 }
 
-// AddStreams adds each key's stream to plane b, for each bit b that is set in the key's nibble.
-// The planes have one length.
-func AddStreams(planes *[4][]byte, keys *[15][32]byte, nibbles *[15]byte) {
-	for i, nibble := range nibbles {
-		chosen := make([][]byte, 0, len(planes))
-		for b, plane := range planes {
-			if nibble>>b&1 == 1 {
-				chosen = append(chosen, plane)
-			}
-		}
-		gf.AddStreamToEach(chosen, &keys[i])
-	}
-}
-
 // bitsToBytes has, for each byte, its eight bits as eight bytes.
 var bitsToBytes = func() (spread [256]uint64) {
 	for b := range spread {

@@ -59,22 +59,6 @@ func (t trial) weighted(n, count int) {
 	})
 }
 
-func (t trial) streams(n int) {
-	var keys [15][32]byte
-	nibbles, want := [15]byte(t.noise(15)), make([]byte, 4*n)
-	for i := range keys {
-		keys[i] = [32]byte(t.noise(32))
-		for b := range 4 {
-			if nibbles[i]>>b&1 == 1 {
-				gf.AddStream(want[b*n:][:n], &keys[i])
-			}
-		}
-	}
-	t.adds("AddStreams", want, func(dst []byte) {
-		AddStreams(&[4][]byte{dst[:n], dst[n : 2*n], dst[2*n : 3*n], dst[3*n:]}, &keys, &nibbles)
-	})
-}
-
 func (t trial) spread(n int) {
 	var planes [4][]byte
 	weights, want := [4]byte(t.noise(4)), make([]byte, n)
@@ -132,7 +116,6 @@ func TestListsOfEveryLength(t *testing.T) {
 	trial := newTrial(t, 0)
 	for n := range 600 {
 		trial.weighted(n, n%17)
-		trial.streams(n)
 		trial.spread(8 * n)
 		trial.dot(n)
 	}
@@ -165,7 +148,6 @@ func TestLengthsThatDoNotFitPanic(t *testing.T) {
 		"a long source":      func() { AddScaled(b[:64], b[:65], 1) },
 		"a short list":       func() { AddWeighted(b[:65], [][]byte{b[:65], b[:64]}, b[:2]) },
 		"too few weights":    func() { AddWeighted(b[:64], [][]byte{b[:64], b[:64]}, b[:1]) },
-		"uneven planes":      func() { AddStreams(planes(8, 9), new([15][32]byte), &[15]byte{15}) },
 		"a short plane":      func() { Spread(b[:64], planes(8, 7), [4]byte{}) },
 		"too few bits":       func() { ShiftBits(b[:64], b[64:96], 0) },
 		"no power of two":    func() { ShiftBits(b[:48], b[48:96], 0) },
@@ -193,7 +175,7 @@ func FuzzEveryPath(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64, length uint16, count, size uint8) {
 		trial, n, cells := newTrial(t, seed), int(length%4096), 8<<(size%9)
 		trial.weighted(n, int(count%20))
-		trial.streams(n)
+		trial.spread(8 * n)
 		trial.spread(8 * n)
 		trial.dot(n)
 		trial.shift(cells, n%cells)
@@ -207,16 +189,15 @@ func BenchmarkKernels(b *testing.B) {
 	t := newTrial(b, 0)
 	table, left, right := make([]byte, 64*rows*columns), t.noise(n*rows), t.noise(n/2*columns)
 	planes, lanes := &[4][]byte{t.noise(952), t.noise(952), t.noise(952), t.noise(952)}, &[4][]byte{t.noise(320), t.noise(320), t.noise(320), t.noise(320)}
-	elements, keys, nibbles := gf.Uniform([32]byte{}, 512), new([15][32]byte), &[15]byte{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
+	elements := gf.Uniform([32]byte{}, 512)
 	sheet := 0
 	for _, kernel := range []struct {
 		name string
 		work int // bytes, or multiplications
 		run  func()
 	}{
-		{"Streams", 15 * 952, func() { AddStreams(planes, keys, nibbles) }},
 		{"Scaled", 184, func() { AddScaled(table[:184], left[:184], 7) }},
-		{"Weighted", 4 * 616, func() { AddWeighted(table[:616], planes[:], nibbles[1:5]) }},
+		{"Weighted", 4 * 616, func() { AddWeighted(table[:616], planes[:], left[:4]) }},
 		{"Spread", columns, func() { Spread(table[:columns], lanes, [4]byte{1, 2, 4, 8}) }},
 		{"Shift", 64, func() { ShiftBits(table[:64], left[:64], 77) }},
 		{"Dot", 512, func() { Dot(elements, right[:512]) }},

@@ -31,7 +31,7 @@ var nibbleBits = func() (bits [8]byte) {
 type workspace struct {
 	panel    [panelLists][panelColumns]byte
 	matrices [mostRows / 8 * panelLists][8]uint64 // of eight rows, for two products
-	offsets  [mostRows / 2 * panelLists][2]uint16 // of two rows' shuffles, for one product
+	offsets  [mostRows / 8 * panelLists][8]uint16 // of eight rows' shuffles, for one product
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -84,18 +84,15 @@ func (w *workspace) addGFNI(b block) {
 
 // addAVX2 looks each product up with a shuffle, so its panel has a byte for each nibble.
 func (w *workspace) addAVX2(b block) {
-	offsets := w.offsets[:b.rows/2*b.n]
+	offsets := w.offsets[:b.rows/8*b.n]
 	defer clear(offsets)
-	for row := 0; row < b.rows; row += 2 {
-		for i := range b.n {
-			two := b.left[i*b.stride+row:][:2]
-			offsets[row/2*b.n+i] = [2]uint16{16 * uint16(two[0]), 16 * uint16(two[1])}
-		}
+	for row := 0; row < b.rows; row += 8 {
+		offsetsAVX2(&offsets[row/8*b.n], &b.left[row], b.stride, b.n)
 	}
 	for column := 0; column < b.columns; column += panelColumns {
 		splitAVX2(&w.panel[0], &b.right[column], b.columns, b.n/2)
 		for row := 0; row < b.rows; row += 2 {
-			addTileAVX2(&b.table[row*b.columns+column], b.columns, &w.panel[0], &offsets[row/2*b.n], b.n/2)
+			addTileAVX2(&b.table[row*b.columns+column], b.columns, &w.panel[0], &offsets[row/8*b.n][row%8], b.n/2)
 		}
 	}
 }
@@ -110,10 +107,15 @@ func matricesGFNI(matrices *[8]uint64, left *byte, stride, pairs int)
 //go:noescape
 func addTileGFNI(table *byte, stride int, panel *[panelColumns]byte, matrices *[8]uint64, pairs int)
 
-// addTileAVX2 does the same for two rows.
+// offsetsAVX2 finds eight rows' places in nibbleShuffles, for each of n lists of left.
 //
 //go:noescape
-func addTileAVX2(table *byte, stride int, panel *[panelColumns]byte, offsets *[2]uint16, pairs int)
+func offsetsAVX2(offsets *[8]uint16, left *byte, stride, n int)
+
+// addTileAVX2 is addTileGFNI for two rows, whose offsets are two of each eight.
+//
+//go:noescape
+func addTileAVX2(table *byte, stride int, panel *[panelColumns]byte, offsets *uint16, pairs int)
 
 // splitAVX2 fills two lists of a panel from each list of right: low nibbles, and then high ones.
 //

@@ -108,6 +108,24 @@ done:
 	VZEROALL
 	RET
 
+// func offsetsAVX2(offsets *[8]uint16, left *byte, stride, n int)
+TEXT ·offsetsAVX2(SB), NOSPLIT, $0-32
+	MOVQ offsets+0(FP), DI
+	MOVQ left+8(FP), SI
+	MOVQ stride+16(FP), R8
+	MOVQ n+24(FP), CX
+
+list:
+	VPMOVZXBW (SI), X0
+	VPSLLW $4, X0, X0
+	VMOVDQU X0, (DI)
+	ADDQ R8, SI
+	ADDQ $16, DI
+	DECQ CX
+	JNZ list
+	VZEROALL
+	RET
+
 // LOOKUP adds the products of 32 nibbles with two rows' factors, whose shuffles are in Y8 and Y9.
 #define LOOKUP(offset, first, second) \
 	VMOVDQU (offset)(SI), Y10 \
@@ -117,8 +135,8 @@ done:
 	VPXOR Y12, second, second
 
 #define PRODUCT(i) \
-	MOVWLZX (4*i)(BX), AX \
-	MOVWLZX (4*i+2)(BX), DX \
+	MOVWLZX (16*i)(BX), AX \
+	MOVWLZX (16*i+2)(BX), DX \
 	VBROADCASTI128 (R9)(AX*1), Y8 \
 	VBROADCASTI128 (R9)(DX*1), Y9 \
 	LOOKUP(128*i, Y0, Y4) \
@@ -134,7 +152,7 @@ done:
 #define BEGIN(sum, place) PREFETCHT0 place; VPXOR sum, sum, sum
 #define END(sum, place)   VPXOR place, sum, sum; VMOVDQU sum, place
 
-// func addTileAVX2(table *byte, stride int, panel *[panelColumns]byte, offsets *[2]uint16, pairs int)
+// func addTileAVX2(table *byte, stride int, panel *[panelColumns]byte, offsets *uint16, pairs int)
 TEXT ·addTileAVX2(SB), NOSPLIT, $0-40
 	MOVQ table+0(FP), DI
 	MOVQ stride+8(FP), R8
@@ -149,7 +167,7 @@ pair:
 	PRODUCT(0)
 	PRODUCT(1)
 	ADDQ $256, SI
-	ADDQ $8, BX
+	ADDQ $32, BX
 	DECQ CX
 	JNZ pair
 

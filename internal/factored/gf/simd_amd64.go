@@ -25,16 +25,16 @@ var useCLMUL = cpu.X86.HasAVX2 && cpu.X86.HasPCLMULQDQ
 
 // addBlocks is addBlocksPlain. A server starts millions of short streams a round, and the
 // standard library allocates a kilobyte for each.
-func addBlocks(lists [][]byte, n int, key *[32]byte, counter uint64) {
+func addBlocks(lists *[4][]byte, keys [][32]byte, nibbles *[15]byte, counter uint64) {
 	switch aesBlocks {
 	case 4:
-		addBlocks512(lists, n, key, counter)
+		addBlocks512(lists, keys, nibbles, counter)
 	case 2:
-		addBlocks256(lists, n, key, counter)
+		addBlocks256(lists, keys, nibbles, counter)
 	case 1:
-		addBlocks128(lists, n, key, counter)
+		addBlocks128(lists, keys, nibbles, counter)
 	default:
-		addBlocksPlain(lists, n, key, counter)
+		addBlocksPlain(lists, keys, nibbles, counter)
 	}
 }
 
@@ -48,12 +48,12 @@ func convolve(a, b Element) (low, high Element) {
 // These erase the round keys and the stream from their registers and their stack.
 
 //go:noescape
-func addBlocks128(lists [][]byte, n int, key *[32]byte, counter uint64)
+func addBlocks128(lists *[4][]byte, keys [][32]byte, nibbles *[15]byte, counter uint64)
 
 //go:noescape
-func addBlocks256(lists [][]byte, n int, key *[32]byte, counter uint64)
+func addBlocks256(lists *[4][]byte, keys [][32]byte, nibbles *[15]byte, counter uint64)
 
 //go:noescape
-func addBlocks512(lists [][]byte, n int, key *[32]byte, counter uint64)
+func addBlocks512(lists *[4][]byte, keys [][32]byte, nibbles *[15]byte, counter uint64)
 
 func convolveCLMUL(a, b Element) (low, high Element)

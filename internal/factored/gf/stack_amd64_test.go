@@ -4,7 +4,6 @@ package gf
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"runtime/debug"
 	"testing"
 	"unsafe"
@@ -17,7 +16,10 @@ func TestStreamsLeaveNothingOnTheStack(t *testing.T) {
 		if path == plain {
 			continue
 		}
-		key, stream := sha256.Sum256([]byte(path)), make([]byte, 63)
+		key, stream := [32]byte{}, make([]byte, 63)
+		for i := range key { // a hash function would itself leave the key on the stack
+			key[i] = byte(i*i + 77)
+		}
 		stack := stackAfter(stream, &key)
 		if bytes.Contains(stack, key[:16]) || bytes.Contains(stack, stream[48:]) {
 			t.Errorf("%s: the key or the stream is still on the stack", path)
@@ -29,7 +31,7 @@ func TestStreamsLeaveNothingOnTheStack(t *testing.T) {
 //
 //go:noinline
 func stackAfter(dst []byte, key *[32]byte) []byte {
-	below := make([]byte, 2048)
+	below := make([]byte, 6000)
 	growStack(len(dst))
 	var top byte
 	AddStream(dst, key)
@@ -39,7 +41,7 @@ func stackAfter(dst []byte, key *[32]byte) []byte {
 
 //go:noinline
 func growStack(i int) byte {
-	var room [8192]byte
+	var room [16384]byte
 	room[i]++
 	return room[i/2]
 }

@@ -6,22 +6,26 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"sync"
+	"unsafe"
 )
 
 // AddStream adds to dst the start of a key's stream, which is AES-256 in counter
 // mode from zero.
-func AddStream(dst []byte, key *[32]byte) { addBlocks([][]byte{dst}, len(dst), key, 0) }
+func AddStream(dst []byte, key *[32]byte) { addOne(dst, key, 0) }
 
-// AddStreamToEach is [AddStream] for some lists of one length. It makes the stream only once.
-func AddStreamToEach(lists [][]byte, key *[32]byte) {
-	n := 0
-	for i, list := range lists {
-		if i > 0 && len(list) != n {
+// AddStreams adds each key's stream to list b, for each bit b that is set in the key's nibble. It
+// makes each stream only once. The lists have one length, and the nibbles are no secret.
+func AddStreams(lists *[4][]byte, keys *[15][32]byte, nibbles *[15]byte) {
+	for _, list := range lists {
+		if len(list) != len(lists[0]) {
 			panic("gf: lists of different lengths")
 		}
-		n = len(list)
 	}
-	addBlocks(lists, n, key, 0)
+	addBlocks(lists, keys[:], nibbles, 0)
+}
+
+func addOne(dst []byte, key *[32]byte, counter uint64) {
+	addBlocks(&[4][]byte{dst}, unsafe.Slice(key, 1), &[15]byte{1}, counter)
 }
 
 // AddStreamAt adds to dst a key's stream from some byte on.
@@ -32,33 +36,38 @@ func AddStreamAt(dst []byte, key *[32]byte, offset int) {
 	counter := uint64(offset / aes.BlockSize)
 	if skip := offset % aes.BlockSize; skip != 0 {
 		var first [aes.BlockSize]byte
-		addBlocks([][]byte{first[:]}, len(first), key, counter)
+		addOne(first[:], key, counter)
 		dst, counter = dst[subtle.XORBytes(dst, dst, first[skip:]):], counter+1
 		clear(first[:])
 	}
-	addBlocks([][]byte{dst}, len(dst), key, counter)
+	addOne(dst, key, counter)
 }
 
 // streamBuffers are all zero.
 var streamBuffers = sync.Pool{New: func() any { return new([4096]byte) }}
 
-// addBlocksPlain adds a key's stream, from some block on, to lists of n bytes.
-func addBlocksPlain(lists [][]byte, n int, key *[32]byte, counter uint64) {
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		panic(err) // the key has a valid length
-	}
+// addBlocksPlain is AddStreams for 1 to 15 keys, from some block on.
+func addBlocksPlain(lists *[4][]byte, keys [][32]byte, nibbles *[15]byte, counter uint64) {
 	var iv [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(iv[8:], counter)
-	buffer := streamBuffers.Get().(*[4096]byte)
+	buffer, n := streamBuffers.Get().(*[4096]byte), len(lists[0])
 	defer streamBuffers.Put(buffer)
-	ctr, stream := cipher.NewCTR(block, iv[:]), buffer[:min(n, len(buffer))]
-	for from := 0; from < n; from += len(stream) {
-		ctr.XORKeyStream(stream, stream)
-		for _, list := range lists {
-			subtle.XORBytes(list[from:], list[from:], stream)
+	for i := range keys {
+		block, err := aes.NewCipher(keys[i][:])
+		if err != nil {
+			panic(err) // the key has a valid length
 		}
-		clear(stream)
+		ctr := cipher.NewCTR(block, iv[:])
+		for from := 0; from < n; from += len(buffer) {
+			stream := buffer[:min(n-from, len(buffer))]
+			ctr.XORKeyStream(stream, stream)
+			for b, list := range lists {
+				if nibbles[i]>>b&1 == 1 {
+					subtle.XORBytes(list[from:], list[from:], stream)
+				}
+			}
+			clear(stream)
+		}
 	}
 }
 

@@ -1,19 +1,35 @@
-// The body of addBlocks, for registers of any width. Whoever includes it has put lists in R8, their
-// number in R9, n in R10, the key in SI and the counter in X0, and has defined
+// The body of addBlocks, for registers of any width. Whoever includes it has put lists in R8, nibbles
+// in R9, the keys in SI, their number in R13 and the counter in X0, and has defined
 //
 //	SIZE       the bytes in a register
-//	V0 to V11  registers of that size
+//	V0 to V12  registers of that size
 //	SPREAD     the instruction that loads 16 bytes into each block of a register
 //	XOR, MOVE  those instructions, for that size
 
-	KEYSCHEDULE
+	MOVQ 8(R8), R10 // the length of a list
 
-	// V9 has the next counters, little-endian, V10 their step, and V11 makes them big-endian.
+	// Each step of a key's schedule waits for the one before, so all schedules come first, and overlap.
+	LEAQ ROOM, R12
+	SHLQ $8, R13
+	ADDQ R12, R13
+
+schedule:
+	KEYSCHEDULE
+	ADDQ $32, SI
+	ADDQ $256, R12
+	CMPQ R12, R13
+	JB schedule
+
+	// V12 has the first counters, little-endian, V10 their step, and V11 makes them big-endian.
 	VMOVDQU X0, SPARE
-	SPREAD SPARE, V9
-	VPADDQ count<>(SB), V9, V9
+	SPREAD SPARE, V12
+	VPADDQ count<>(SB), V12, V12
 	SPREAD count<>+SIZE(SB), V10
 	SPREAD reverse<>(SB), V11
+	LEAQ ROOM, R12
+
+key:
+	MOVE V12, V9
 	XORL R11, R11 // bytes done
 
 eight:
@@ -25,14 +41,15 @@ eight:
 	ROUND(6, ENCRYPT); ROUND(7, ENCRYPT); ROUND(8, ENCRYPT); ROUND(9, ENCRYPT); ROUND(10, ENCRYPT)
 	ROUND(11, ENCRYPT); ROUND(12, ENCRYPT); ROUND(13, ENCRYPT)
 	ROUND(14, FINISH)
-	MOVQ R8, BX
-	MOVQ R9, DX
+	MOVBLZX (R9), DX
+	ANDL $15, DX
 
 list:
-	DECQ DX
-	JS added
-	MOVQ (BX), DI
-	ADDQ $24, BX
+	BSFL DX, BX
+	JZ added
+	BTRL BX, DX
+	LEAQ (BX)(BX*2), BX
+	MOVQ (R8)(BX*8), DI
 	ADDQ R11, DI
 	MOVQ R10, CX
 	SUBQ R11, CX
@@ -66,9 +83,17 @@ bytes:
 	JMP bytes
 
 erase:
+	VPXOR X8, X8, X8
+	ERASE(0); ERASE(64); ERASE(128); ERASE(192)
+	INCQ R9
+	ADDQ $256, R12
+	CMPQ R12, R13
+	JB key
+
 	XORL AX, AX
+	LEAQ SPARE, R12
+	ERASE(0)
 	VZEROALL
-	ERASE(0); ERASE(64); ERASE(128); ERASE(192); ERASE(256)
 
 #undef SIZE
 #undef SPREAD
@@ -86,3 +111,4 @@ erase:
 #undef V9
 #undef V10
 #undef V11
+#undef V12

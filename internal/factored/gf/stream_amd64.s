@@ -2,11 +2,14 @@
 
 #include "textflag.h"
 
-// AES-256 in counter mode, eight registers at a time. The stack frame has the fifteen round keys,
-// and then room for one register.
-#define KEY(i) (16*i)(SP)
-#define SPARE  256(SP)
-#define ERASE(offset) VMOVDQU Y0, (offset)(SP); VMOVDQU Y0, (offset+32)(SP)
+// AES-256 in counter mode, eight registers at a time. The stack frame has room for one register,
+// and then 256 bytes for each key's round keys. R12 points to those of the key in use.
+#define SPARE  0(SP)
+#define ROOM   64(SP)
+#define KEY(i) (16*i)(R12)
+
+// ERASE copies Y8 over 64 bytes.
+#define ERASE(offset) VMOVDQU Y8, (offset)(R12); VMOVDQU Y8, (offset+32)(R12)
 
 // The numbers 0 to 4 as little-endian blocks, and the shuffle that makes a block big-endian.
 DATA count<>+16(SB)/8, $1
@@ -84,13 +87,14 @@ GLOBL schedule<>(SB), RODATA|NOPTR, $12
 #define V9 X9
 #define V10 X10
 #define V11 X11
+#define V12 X12
 
-// func addBlocks128(lists [][]byte, n int, key *[32]byte, counter uint64)
-TEXT ·addBlocks128(SB), NOSPLIT, $320-48
-	MOVQ lists_base+0(FP), R8
-	MOVQ lists_len+8(FP), R9
-	MOVQ n+24(FP), R10
-	MOVQ key+32(FP), SI
+// func addBlocks128(lists *[4][]byte, keys [][32]byte, nibbles *[15]byte, counter uint64)
+TEXT ·addBlocks128(SB), 0, $3904-48
+	MOVQ lists+0(FP), R8
+	MOVQ keys_base+8(FP), SI
+	MOVQ keys_len+16(FP), R13
+	MOVQ nibbles+32(FP), R9
 	VMOVQ counter+40(FP), X0
 #include "stream_amd64.h"
 	RET
@@ -111,13 +115,14 @@ TEXT ·addBlocks128(SB), NOSPLIT, $320-48
 #define V9 Y9
 #define V10 Y10
 #define V11 Y11
+#define V12 Y12
 
-// func addBlocks256(lists [][]byte, n int, key *[32]byte, counter uint64)
-TEXT ·addBlocks256(SB), NOSPLIT, $320-48
-	MOVQ lists_base+0(FP), R8
-	MOVQ lists_len+8(FP), R9
-	MOVQ n+24(FP), R10
-	MOVQ key+32(FP), SI
+// func addBlocks256(lists *[4][]byte, keys [][32]byte, nibbles *[15]byte, counter uint64)
+TEXT ·addBlocks256(SB), 0, $3904-48
+	MOVQ lists+0(FP), R8
+	MOVQ keys_base+8(FP), SI
+	MOVQ keys_len+16(FP), R13
+	MOVQ nibbles+32(FP), R9
 	VMOVQ counter+40(FP), X0
 #include "stream_amd64.h"
 	RET
@@ -138,13 +143,14 @@ TEXT ·addBlocks256(SB), NOSPLIT, $320-48
 #define V9 Z9
 #define V10 Z10
 #define V11 Z11
+#define V12 Z12
 
-// func addBlocks512(lists [][]byte, n int, key *[32]byte, counter uint64)
-TEXT ·addBlocks512(SB), NOSPLIT, $320-48
-	MOVQ lists_base+0(FP), R8
-	MOVQ lists_len+8(FP), R9
-	MOVQ n+24(FP), R10
-	MOVQ key+32(FP), SI
+// func addBlocks512(lists *[4][]byte, keys [][32]byte, nibbles *[15]byte, counter uint64)
+TEXT ·addBlocks512(SB), 0, $3904-48
+	MOVQ lists+0(FP), R8
+	MOVQ keys_base+8(FP), SI
+	MOVQ keys_len+16(FP), R13
+	MOVQ nibbles+32(FP), R9
 	VMOVQ counter+40(FP), X0
 #include "stream_amd64.h"
 	RET

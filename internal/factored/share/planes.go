@@ -44,7 +44,7 @@ func (p *Planes) Add(q *Planes) {
 
 // AddStreams adds to p the streams of some keys, each with its weight.
 func (p *Planes) AddStreams(keys *Keys, weights *Weights) {
-	bulk.AddStreams(p.lists(), (*[15][32]byte)(keys), (*[15]byte)(weights))
+	gf.AddStreams(p.lists(), (*[15][32]byte)(keys), (*[15]byte)(weights))
 }
 
 // AddBytes adds to dst the share of each byte.
