@@ -45,7 +45,10 @@ func TestMemoryStaysWithinItsBoundWhateverIsPosted(t *testing.T) {
 			}
 		}
 		c.t.Logf("each server took %d bytes more, of %d", most, bound)
-		if last := 1 + clients/shape.Slice; most > bound || len(c.opened) != federation.Size || len(c.view().Commitments(last)) != federation.Size {
+		if most > bound {
+			c.t.Error("that is over the bound")
+		}
+		if last := 1 + clients/shape.Slice; len(c.opened) != federation.Size || len(c.view().Commitments(last)) != federation.Size {
 			c.t.Errorf("%d servers have finished, with %d hashes of the last reveal", len(c.opened), len(c.view().Commitments(last)))
 		}
 	})

@@ -20,8 +20,8 @@ var defences = []defence{
 	}, schedules, "repair: .* a seed that is not its own"},
 	{"simulation/voting", []edit{
 		{"internal/round/finish.go",
-			"r.sum, err = sum, r.write(sumFile, sum)",
-			"r.sum = sum; r.Spawn(func() { r.write(sumFile, sum) })"},
+			"r.sum, err = sum, r.Write(sumFile, sum)",
+			"r.sum = sum; r.Spawn(func() { r.Write(sumFile, sum) })"},
 	}, schedules, "voting: .* before its sum is on disk"},
 	{"simulation/erasure", []edit{
 		{"internal/round/manager.go", "h.Disk.Erase(ctx, floor, next)", "h.Disk.Erase(ctx, floor+1, next)"},
@@ -31,9 +31,9 @@ var defences = []defence{
 			"r.Submit(ledger.VerdictVote{Round: r.Number, Verdict: verdict})",
 			"r.Submit(ledger.VerdictVote{Round: r.Number, Verdict: verdict}); if sum != nil && r.table.Adopt(verdict, sum) { r.table.Texts(r.Undecided, &record.Record{Verdict: verdict}) }"},
 	}, schedules, "share of the texts .* before its log has a verdict"},
-	{"simulation/tags", []edit{
-		{"internal/factored/factored.go", "if _, err := f.AwaitAudit(ctx); err != nil {", "if false {"},
-	}, schedules, "share of the tags .* while the round can still be given up"},
+	{"simulation/sheet", []edit{
+		{"internal/factored/serve.go", " && f.reveals.released", ""},
+	}, schedules, "share of the texts .* before its log has a verdict"},
 	{"simulation/tags-whole", []edit{
 		{"internal/whole/whole.go",
 			"agreed, err := w.AwaitAudit(ctx)",
@@ -41,8 +41,8 @@ var defences = []defence{
 	}, schedules, "share of the tags .* while the round can still be given up"},
 	{"simulation/record", []edit{
 		{"internal/round/texts.go",
-			"return r.write(RecordFile, encoded)",
-			"r.Spawn(func() { r.write(RecordFile, encoded) }); return nil"},
+			"return r.Write(RecordFile, encoded)",
+			"r.Spawn(func() { r.Write(RecordFile, encoded) }); return nil"},
 	}, schedules, "voting: .* before its record is on disk"},
 	{"simulation/no-erasure", []edit{
 		{"internal/round/manager.go", "h.Disk.Erase(ctx, floor, next)", "h.Disk.Erase(ctx, floor-1, next)"},
@@ -60,11 +60,33 @@ var defences = []defence{
 		{"internal/ledger/absent.go", "if namers > federation.Faulty {", "if namers > 0 {"},
 	}, schedules, "invariant 4: |progress: "},
 	{"simulation/admissions", []edit{
-		{"internal/round/witness.go", "if err = r.saveAdmissions(); err != nil {", "if r.Spawn(func() { r.saveAdmissions() }); false {"},
+		{"internal/round/witness.go", "if err := r.saveAdmissions(); err != nil {", "if r.Spawn(func() { r.saveAdmissions() }); false {"},
 	}, schedules, "voting: .* before its admissions are on disk"},
-	{"simulation/early-check", []edit{
-		{"internal/factored/reveal.go", "fact + ledger.Fact(k-tally.FirstCheck)", "fact"},
-	}, schedules, "with [56] hashes in its log"},
+	{"simulation/early-check", earlyChecks, schedules, "with [0-6] hashes in its log"},
+	{"simulation/triple", []edit{
+		{"internal/factored/tally/reveal.go", "kind*Checks + k - FirstCheck", "kind%2*Checks + k - FirstCheck"},
+	}, schedules, "opens a triple again"},
+	{"simulation/basis", []edit{
+		{"internal/factored/posts.go", "Sheets: w.G(),", "Sheets: 1,"},
+	}, script("TestAServerThatWidensDifferently"), "server 5('s| gives its) share of the slice"},
+	{"simulation/shape", []edit{
+		{"internal/factored/factored.go", " Shape: shape.Bytes(),", ""},
+	}, script("TestAServerThatWidensDifferently"), "server 5 gives its share of the coin"},
+	{"simulation/final", []edit{
+		{"internal/round/finish.go", "func() bool { return r.Final }", "func() bool { return true }"},
+	}, script("TestARoundThatEndsFirst"), "invariant 5: server . (signs round|has the record)"},
+	{"simulation/one-widening", []edit{
+		{"internal/factored/posts.go", "return r.PreviousFinal", "return true"},
+	}, script("TestARoundThatEndsFirst"), "before the round before has ended"},
+	{"simulation/overtaken", []edit{
+		{"internal/factored/pull.go", "r.Go(func() { r.Await(ctx, overtaken); cancel() })", ""},
+	}, script("TestLiarsWhoFallSilent"), "progress: "},
+	{"simulation/offset", []edit{
+		{"internal/factored/pull.go", "\tend := next + 1\n", "\tend := next + 1\n\ts.all[next].gathering.partial[from-1] = nil\n"},
+	}, script("TestAShareArrivesOver"), "progress: "},
+	{"simulation/window", []edit{
+		{"internal/factored/posts.go", "s.window = s.kind.window(w.Slice(0).Size())", "s.window = w.Slices()"},
+	}, trial{test: []string{"./internal/factored", "-run=TestMemoryStays"}}, "over the bound"},
 	{"simulation/six-points", []edit{
 		{"internal/factored/reveal/reveal.go",
 			"len(servers) < submission.Servers ||",
@@ -77,15 +99,15 @@ var defences = []defence{
 		{"internal/whole/tally/tally.go", "v.Participants < max(r.MinCrowd, 1)", "v.Participants < 1"},
 	}, schedules, "share of the ciphertext .* is not of the length"},
 
-	{"drill/garbage", noAudit, drill(attack("garbage", 1)), overfull},
-	{"drill/one-word", noAudit, drill(attack("one-word", 1)), overfull},
-	{"drill/wrong-key", noAudit, drill(attack("wrong-key", 1)), overfull},
-	{"drill/stuff", selectorsUntested, drill(attack("stuff", 1)), overfull},
-	{"drill/two-posts", selectorsUntested, drill(attack("two-posts", 1)), overfull},
-	{"drill/negative", productsUntested, drill(attack("negative", 1)), overfull},
-	{"drill/cancel", noShift, drill(attack("cancel", 2)), "unrecovered"},
-	{"drill/collide", noShift, drill(attack("collide", 3)), overfull},
-	{"drill/blanket", noShift, drill(attack("blanket", 3)), overfull},
+	{"drill/garbage", noAudit, drill(attack("garbage", 1)), unrecovered},
+	{"drill/one-word", noAudit, drill(attack("one-word", 1)), unrecovered},
+	{"drill/wrong-key", noAudit, drill(attack("wrong-key", 1)), unrecovered},
+	{"drill/stuff", selectorsUntested, drill(attack("stuff", 1)), unrecovered},
+	{"drill/two-posts", selectorsUntested, drill(attack("two-posts", 1)), unrecovered},
+	{"drill/negative", productsUntested, drill(attack("negative", 1)), unrecovered},
+	{"drill/cancel", noShift, drill(attack("cancel", 2)), unrecovered},
+	{"drill/collide", noShift, drill(attack("collide", 3)), unrecovered},
+	{"drill/blanket", noShift, drill(attack("blanket", 3)), unrecovered},
 	{"drill/bad-shares", []edit{
 		{"internal/submission/unseal.go", "if !h.CheckSeed(pair, seeds[i]) {", "if _, _ = pair, i; false {"},
 	}, drill(attack("bad-shares", 2)), halted + "|" + falselyAccused},
@@ -130,9 +152,7 @@ var defences = []defence{
 		{"internal/factored/reveal/check.go", "if got == sketch {", "if true {"},
 	}, drill(hostileServers("lie")), wrongTable + "|" + halted},
 	{"drill/lie-last", []edit{
-		{"internal/factored/reveal.go",
-			"opened.check.Accept(&committed, opened.sketch)",
-			"opened.check.Accept(&e.productShares, opened.sketch)"},
+		{"internal/factored/reveals.go", "Accept(&committed, ", "Accept(shares, "},
 	}, drill(hostileServers("lie"), posts(20, 8)), wrongTable + "|" + halted},
 	{"drill/lie-right-table", []edit{
 		{"internal/factored/reveal/reveal.go", "if len(offCurve) <= 1 {", "if len(offCurve) <= 2 {"},
@@ -158,10 +178,7 @@ var defences = []defence{
 	{"drill/frame", []edit{
 		{"internal/round/hold.go", "!known && !r.isSigned(header, key)", "!known && key == nil"},
 	}, drill(hostileServers("frame")), "convicted client .* which was honest"},
-	{"drill/pry", []edit{
-		{"internal/factored/reveal.go", "if !v.Witnessed(fact + ledger.Fact(k-tally.FirstCheck)) {", "if _ = fact; false {"},
-		{"internal/factored/reveal.go", "v.committed()[:k]", "v.committed()[:min(k, len(v.committed()))]"},
-	}, trial{test: []string{"./internal/server", "-run=TestPrivacy/factored"}}, "that the rules do not name"},
+	{"drill/pry", earlyChecks, trial{test: []string{"./internal/server", "-run=TestPrivacy/factored"}}, "that the rules do not name"},
 }
 
 var (
@@ -169,33 +186,39 @@ var (
 	selectorsUntested = []edit{
 		{"internal/factored/audit/audit.go",
 			"\tc.Shifts = elements[",
-			`	c.Lambda = [table.Lanes]gf.Element{}
+			`	c.Lambda = [table.AllLanes]gf.Element{}
 	c.Shifts = elements[`},
 	}
 	productsUntested = []edit{
 		{"internal/factored/audit/audit.go",
-			"\tproduct := gf.Element(1)",
-			`	c.Tau = [claim.Products]gf.Element{}
-	product := gf.Element(1)`},
+			"\tc.Shifts = elements[copy(c.Tau[:], elements):]\n",
+			"\tc.Shifts = elements[len(c.Tau):]\n"},
 	}
 	noShift = []edit{
 		{"internal/factored/audit/audit.go",
-			"\tproduct := gf.Element(1)",
+			"\tfor lane, lambda := range c.Lambda {",
 			`	clear(c.Shifts)
-	product := gf.Element(1)`},
+	for lane, lambda := range c.Lambda {`},
 	}
-	onlyCheck5 = []edit{{"internal/factored/reveal.go", "k <= tally.LastCheck", "k <= tally.FirstCheck"}}
+	onlyCheck5  = []edit{{"internal/factored/checks.go", "k <= len(list);", "k <= min(len(list), tally.FirstCheck);"}}
+	earlyChecks = []edit{
+		{"internal/factored/checks.go", "c.commitments == nil || c.done()", "c.done()"},
+		{"internal/factored/checks.go", "s.advance(v, &v.checks[i]) {", "v.checks[i].k = tally.FirstCheck + i; s.advance(v, &v.checks[i]) {"},
+		{"internal/factored/checks.go", "return s.r.Witnessed(ledger.CheckFact(v.Number(), c.k))", "return true"},
+	}
 )
 
 // That a cheat went unconvicted is not harm enough. These are things that honest people suffer.
 const (
-	overfull       = `aborted \(overfull\)`
+	unrecovered    = "unrecovered"
 	halted         = `aborted \(gave_up\)|no round came out`
-	wrongTable     = overfull + "|unrecovered|doubled or invented"
+	wrongTable     = unrecovered + "|doubled or invented"
 	falselyAccused = "which was honest"
 )
 
 var schedules = trial{test: []string{"./internal/simulation", "-run=^TestSchedules$", "-schedules=100", "-cpu=2"}}
+
+func script(test string) trial { return trial{test: []string{"./internal/simulation", "-run=" + test}} }
 
 func drill(fields ...string) trial { return trial{workload: strings.Join(fields, ", ")} }
 
