@@ -20,6 +20,7 @@ func TestASourceThatIsKeptOutForLongIsAskedBeforeItsPostGoes(t *testing.T) {
 	playQuiet(t, "", federation.Factored, crowd, minCrowd, func(w *testCluster) {
 		source, keptOut := w.clients[0], true
 		w.servers[4].noClients, source.undecided = true, true
+		w.servers[4].noOffers = true // it may be the source's entry already
 		w.drops = func(_, to int, m wire.Message) bool { _, forward := m.(*wire.Forward); return forward && to == 5 }
 		w.leaveOut(func(client uint32) bool { return keptOut && client == source.number })
 		must.Get(0, source.run.outbox.Add(1, text, outbox.Guards{Crowd: outbox.AnyCrowd, NoWait: true}, source.time().Wall.Add(-period)))
@@ -29,6 +30,7 @@ func TestASourceThatIsKeptOutForLongIsAskedBeforeItsPostGoes(t *testing.T) {
 			w.require(n < 3*outbox.MaxMissed, "the rounds are not being published")
 			if w.awaitRound(n).Outcome == record.Published {
 				missed++
+				w.require(w.bulletin[n].Participants < crowd, "the script has not kept the source out of round %d", n)
 			}
 		}
 		keptOut = false

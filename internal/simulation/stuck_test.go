@@ -66,6 +66,7 @@ func TestAConfirmedRoundIsSignedByServersThatCannotOpenIt(t *testing.T) {
 	for seed := 1; seed <= 5; seed += 2 {
 		playScript(t, seed, func(w *testCluster) {
 			w.commitFalseHashes()
+			w.kind.(*factoredTables).WidenAbove = 0 // a widening would need server 4, which never has the sheet
 			// Each liar has one Opened, and must not spend it on a random lie.
 			w.keptFromBlocks = func(s ledger.Signed) bool { e, ok := s.Statement.(ledger.Opened); return ok && e.Hash == [32]byte{1} }
 			w.drops = func(_, _ int, m wire.Message) bool { return w.opensTexts(m) }
