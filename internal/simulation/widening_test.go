@@ -202,7 +202,7 @@ func TestServersThatHaveFinishedHelpAgainAfterARestart(t *testing.T) {
 	playWidening(t, "", 6, func(w *testCluster, k *factoredTables) {
 		w.servers[5].fault, w.servers[6].fault = lies, lies
 		k.favoured[widened] = []int{1, 2, 3}
-		w.drops = func(_, to int, m wire.Message) bool { return (to == 4 || to == 5) && isProduct(m, 1) }
+		w.drops = func(from, to int, m wire.Message) bool { return from <= 3 && (to == 4 || to == 5) && isProduct(m, 1) }
 		w.begin()
 		w.await("the three have the record", func() bool {
 			return !slices.ContainsFunc(w.servers[:3], func(s *server) bool { return s.disk.files[fileName{widened, "record"}] == nil })
