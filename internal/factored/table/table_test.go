@@ -261,3 +261,16 @@ func FuzzPeel(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkPeel(b *testing.B) {
+	const posts, g = 50_000, 64
+	s, text := Standard, TextOf(record.Post{Text: strings.Repeat("é", 80)})
+	sheets := make([]byte, s.SheetsSize(g))
+	for _, tag := range randomTags(rand.New(rand.NewPCG(1, 2)), posts) {
+		add(sheets[s.SheetsSize(s.Sheet(tag, g)):], s, tag, append(gf.Append(nil, tag, tag.Cube()), text[:]...))
+	}
+	for b.Loop() {
+		s.PeelSheets(g, sheets)
+	}
+	b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*posts), "µs/post")
+}

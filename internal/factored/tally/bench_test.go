@@ -62,6 +62,8 @@ func BenchmarkServer(b *testing.B) {
 		step("accept", func() { shares := same(public); reveal.Unanimous(&shares, len(public)) })
 		step("add", func() { wide.added[0] = sync.Once{}; wide.Add(0, public) })
 		step("once-zero", func() { wide.name(1).addZeroShare(wide.sum()) })
+		step("once-accept", func() { shares := same(wide.sum()); reveal.Unanimous(&shares, len(wide.sum())) })
+		step("once-hash", func() { slice.Hash(1, wide.sum()) })
 		step("slice-check", check(slice))
 		step("sheets-check", check(wide.Sheets(func(int) ([]byte, error) { return public, nil })))
 	}

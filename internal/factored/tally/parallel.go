@@ -23,12 +23,10 @@ type ranges = iter.Seq2[int, int]
 // parallel cuts the numbers below n into ranges of up to size, and works on them on all cores.
 func parallel(n, size int, worker func(mine ranges)) {
 	var taken atomic.Int64
+	next := func() int { return int(taken.Add(int64(size))) - size }
 	mine := func(yield func(from, to int) bool) {
-		for {
-			from := int(taken.Add(int64(size))) - size
-			if from >= n || !yield(from, min(from+size, n)) {
-				return
-			}
+		for from := next(); from < n && yield(from, min(from+size, n)); {
+			from = next()
 		}
 	}
 	var workers sync.WaitGroup

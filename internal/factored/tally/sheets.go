@@ -2,6 +2,7 @@ package tally
 
 import (
 	"crypto/subtle"
+	"slices"
 	"sync"
 
 	"github.com/lanternwall/lanternwall/internal/factored/bulk"
@@ -83,7 +84,7 @@ func (r *Round) newMultiplier(g, participants int) *multiplier {
 
 func (m *multiplier) erase() {
 	m.factors.erase()
-	for _, list := range append(m.left, m.right...) {
+	for _, list := range slices.Concat(m.left, m.right) {
 		clear(list)
 	}
 }
