@@ -241,11 +241,11 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | A copied submission passes, and the victim's text appears twice | `TestTrapACopiedSubmissionIsNoise` in internal/factored/tally | the federation, round and client, from the streams' keys | nobody was convicted, and the post came out twice |
 | A kept tag names its post | `TestTrapSeizedMemoryHasNoTag` in internal/factored/claim | the tag was kept in a variable | it was found in the client's memory |
 | The picks steer a branch | `TestTrapQueueSteersNoBranch` in internal/client/outbox | `Pick` returned early when there was no post | the counts of executed blocks differed |
-| Only hostile clients are in the round, and the liars know every coin | `TestTrapCoinsAndZeroSharesDependOnContributions` in internal/factored/tally | the contributions, from the sums | the coins were the clients' alone |
+| Only hostile clients are in the round, and the liars know every coin | `TestTrapEveryStreamIsFreshAndDependsOnEachContribution` in internal/factored/tally | all contributions but the first, from the pair's key | a changed contribution gave the same keys |
 | The same, at a server | `TestTrapNothingIsOpenedWithoutThreeContributions` in internal/server | the count of contributions | the round was opened with the two liars' alone |
 | Equal tags cancel without a trace | `TestTrapColludersCannotChooseTagsOrCells` in internal/factored/tally | the shift; separately, all of it but the bits that name cells | six posts vanished; a tag was not moved by its whole shift |
 | Four shares that agree can be wrong | `TestTrapFourSharesThatAgreeAreNotEnough` in internal/factored/share | the fifth | 42 was opened as 43 |
-| Points with no veil, or the same veil twice, link posts to senders | `TestTrapEveryZeroShareHasTwoFreshStreams` in internal/factored/tally | the veil; separately, the table's name and width from its key | a stream was missing; a stream was used twice |
+| Points with no veil, or the same veil twice, link posts to senders | `TestTrapEveryStreamIsFreshAndDependsOnEachContribution` in internal/factored/tally | a slice's zero share; separately, G from the keys; separately, the piece | a stream was missing; a key was used twice, both times |
 | So do points with one stream | `TestTrapTwoServersCannotTellWhoPosted` in internal/factored/tally | the second stream | no veil could hide a change of senders |
 | Six points that agree can be wrong | `TestTrapSixThatAgreeCanBeWrong` in internal/factored/reveal | the wait for the seventh | liars 1 and 2 were believed |
 | One triple under two challenges shows who had no post | `TestTrapNoMaskOrCoinIsOpenedTwice` in internal/factored/tally | a table's checks shared a triple; separately, a coin | the first factor of a client with no post repeated; the coin repeated |
