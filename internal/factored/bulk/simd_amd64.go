@@ -1,5 +1,7 @@
 //go:build !purego
 
+//lint:file-ignore U1000 the linter does not see that the assembly reads the tables
+
 package bulk
 
 import (
