@@ -36,15 +36,36 @@ type workspace struct {
 	offsets  [mostRows / 8 * panelLists][8]uint16 // of eight rows' shuffles, for one product
 }
 
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+// idle has as many workspaces as were ever in use at once. A sync.Pool would drop them at times.
+var idle struct {
+	sync.Mutex
+	workspaces []*workspace
+}
+
+func takeWorkspace() (w *workspace) {
+	idle.Lock()
+	defer idle.Unlock()
+	last := len(idle.workspaces) - 1
+	if last < 0 {
+		return new(workspace)
+	}
+	w, idle.workspaces = idle.workspaces[last], idle.workspaces[:last]
+	return w
+}
+
+func (w *workspace) release() {
+	clear(w.panel[:])
+	idle.Lock()
+	defer idle.Unlock()
+	idle.workspaces = append(idle.workspaces, w)
+}
 
 func addNibbleProductsSIMD(table, left, right []byte, rows, columns, n int) (done bool) {
 	if !useAVX2 || rows%8 != 0 || columns%panelColumns != 0 {
 		return false
 	}
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
-	defer clear(w.panel[:])
+	w := takeWorkspace()
+	defer w.release()
 	add, most := (*workspace).addAVX2, panelLists
 	if useGFNI {
 		add, most = (*workspace).addGFNI, 2*panelLists

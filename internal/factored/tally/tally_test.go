@@ -204,6 +204,9 @@ func TestTrapNoSheetsOfPartOfTheCrowd(t *testing.T) {
 
 // The cores share one copy of the G sheets, and nothing is allocated for each client.
 func TestMemory(t *testing.T) {
+	if testing.AllocsPerRun(1, func() { gf.AddStream(nil, new([32]byte)) }) > 0 {
+		t.Skip("on this processor streams come from the standard library, which allocates for each key")
+	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
 	const clients, g = 8 * batch, 256
 	w := newTestCluster(t, 1, &table.Shape{Width: 128, Room: 1, Slice: clients})
