@@ -39,7 +39,7 @@ A reader fetches the round's tlog-proof. A client is sent the brief first, as a 
 Three limits were below the new largest round, and none names `record.MaxRound`:
 
 - The burst of the limiter between servers was 64 MiB. A token bucket refuses more than its burst, so a server that missed such a round could never have fetched it.
-- Members who are not in good standing could have 64 MiB unread. Each would have been disconnected for its own copy.
+- Members who are not in good standing could have 64 MiB unread. Each would have been disconnected for its own copy. Raising that limit broke the test of their memory, so a lone copy may now exceed it.
 - A client's download limiter would have ignored an update above its burst of 32 MiB. It is now charged in pieces.
 
 ## Unrecovered posts

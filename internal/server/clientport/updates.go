@@ -109,7 +109,7 @@ func (q *lapsedQueue) get(ctx context.Context, cache *roundCache, key ed25519.Pu
 }
 
 // How many bytes of old rounds may be waiting to be read, by members in good standing and by the others.
-const maxUnread, maxLapsedUnread = 256 << 20, 96 << 20 // each more than the largest round
+const maxUnread, maxLapsedUnread = 256 << 20, 64 << 20
 
 // An unreadBudget counts the old rounds that are being sent. Unlike a recent round, each
 // is a copy for one client, who can keep the copy in memory by not reading.
@@ -132,7 +132,7 @@ func (u *unreadBudget) reserve(size, limit int, disconnect func()) (release func
 	defer u.mu.Unlock()
 	own := &unreadCopy{size, disconnect}
 	u.copies, u.bytes = append(u.copies, own), u.bytes+size
-	for u.bytes > limit {
+	for u.bytes > limit && len(u.copies) > 1 { // one round may be larger than the limit
 		largest := slices.MaxFunc(u.copies, func(a, b *unreadCopy) int { return a.size - b.size })
 		largest.disconnect()
 		u.remove(largest)

@@ -3,6 +3,7 @@ package clientport
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
 
@@ -186,4 +188,33 @@ func TestOnlyPostsAreHeldBackUntilTheServerKnowsWhatItWithholds(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestALoneCopyMayExceedTheBudget(t *testing.T) {
+	var budget unreadBudget
+	budget.reserve(record.MaxRound, maxLapsedUnread, func() { t.Error("nobody can ever be sent the largest round") })
+}
+
+// A listingConn accepts every message at once, and notes what each update has.
+type listingConn struct {
+	wire.Conn
+	details *[]wire.Detail
+}
+
+func (c listingConn) Send(m wire.Message) error {
+	*c.details = append(*c.details, m.(*wire.Update).Detail)
+	return nil
+}
+
+func TestAVeryLargeRoundFollowsAHeraldAndIsPaidFor(t *testing.T) {
+	slowtest.Mark(t)
+	u := senderWithOldRound(t, 250_000) // 42 MB
+	var sent []wire.Detail
+	s := &session{conn: listingConn{details: &sent}, slot: &slot{clientState: newClientState()}}
+	synctest.Test(t, func(t *testing.T) {
+		must.Get(0, u.sendNext(t.Context(), s, &update.Follower{Follow: wire.Follow{Detail: wire.Posts}}))
+		if left := s.slot.download.Tokens(); !slices.Equal(sent, []wire.Detail{wire.NoDetail, wire.Posts}) || left >= 0 {
+			t.Errorf("it was sent %v, and may have %.0f bytes more", sent, left)
+		}
+	})
 }
