@@ -194,3 +194,39 @@ func TestTrapARebuiltServerIsRepairingUntilItHasWhatItMayHavePromised(t *testing
 		}
 	})
 }
+
+// The next round is aborted while this one is still being opened, and so before its own record has terms.
+func TestTrapARoundThatEndsFirstIsSignedWithItsTerms(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		result := s.open()
+		s.log(ledger.Close{Round: number + 1}, five...)
+		s.log(ledger.VerdictVote{Round: number + 1, Verdict: record.Verdict{Outcome: record.TooFew}}, five...)
+		s.confirm(result)
+		s.signs(result)
+		body, _, _ := s.archive.Draft(new(s.withTerms(s.Ledger.Rounds()[number+1].Record())))
+		ctx, cancel := context.WithTimeout(s.T.Context(), time.Second)
+		defer cancel()
+		var feed inbox
+		s.HandleRequest(ctx, 2, &wire.Subscribe{Round: number + 1}, &feed)
+		if !slices.ContainsFunc(feed.messages, func(m wire.Message) bool {
+			signature, is := m.(*wire.Cosignature)
+			return is && record.VerifyCosignature(fed.Federation, 1, body, signature.Lines) == nil
+		}) {
+			s.T.Error("it has not signed the record with the true terms")
+		}
+	})
+}
+
+// The monitor fails the test at any vote to give up.
+func TestARoundIsNotGivenUpWhileTheOneBeforeIsBeingOpened(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		s.open()
+		s.log(ledger.Close{Round: number + 1}, five...)
+		for end := time.Now().Add(3 * fed.Period); time.Now().Before(end); time.Sleep(time.Second) {
+			s.BlockApplied(nil)
+		}
+		if slices.Contains(s.Submitted, ledger.Statement(ledger.GiveUp{Round: number + 1})) {
+			s.T.Error("it has voted to give up")
+		}
+	})
+}

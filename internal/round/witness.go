@@ -71,7 +71,7 @@ func (r *Round) Witnessed(fact ledger.Fact) bool {
 			alike++
 		}
 	}
-	return own[fact] != [32]byte{} && own[ledger.FactClose] != [32]byte{} && alike >= federation.Quorum
+	return own[fact] != [32]byte{} && alike >= federation.Quorum
 }
 
 const auditFile = "audit"
