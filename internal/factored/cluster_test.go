@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/roundtest"
+	"github.com/lanternwall/lanternwall/internal/round/task"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -40,6 +41,7 @@ var (
 type cluster struct {
 	t        *testing.T
 	kind     factored.Kind
+	round    uint64
 	fed      *federationtest.Federation
 	hosts    [1 + federation.Size]*roundtest.Host
 	managers [1 + federation.Size]*round.Manager
@@ -47,25 +49,30 @@ type cluster struct {
 	posts    []record.Post
 
 	// These may be set before the close. They are called from many goroutines.
-	intercept func(from, to int, m wire.Message) []wire.Message // replaces a reply
-	edit      func(ledger.Signed) ledger.Statement              // replaces a statement, or with nil holds it back
-	damage    func(server int, file string) bool                // of a write
+	intercept  func(from, to int, m wire.Message) []wire.Message // replaces a reply
+	edit       func(ledger.Signed) ledger.Statement              // replaces a statement, or with nil holds it back
+	neverPulls int                                               // a server that asks for no product share
+	damage     func(server int, file string) bool                // of a write
 
 	mu       sync.Mutex
 	products map[int]int          // by sender: the chunks that it has sent
 	steps    map[int]map[int]bool // by step: the servers that have sent a share
-	opened   map[int][32]byte     // by server: the hash of its record
+	opened   map[int]bool         // the servers that have submitted Opened
 }
 
 // withCluster runs a test on a round that has admitted so many clients, who all post. One more is enrolled.
 func withCluster(t *testing.T, name string, kind factored.Kind, clients int, test func(*cluster)) {
+	withClusterIn(t, name, number, kind, clients, test)
+}
+
+func withClusterIn(t *testing.T, name string, round uint64, kind factored.Kind, clients int, test func(*cluster)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			defer time.Sleep(time.Minute) // for the tasks that outlive a round
 			defer stop()
 			c := &cluster{
-				t: t, kind: kind, folder: t.TempDir(), products: map[int]int{}, steps: map[int]map[int]bool{}, opened: map[int][32]byte{},
+				t: t, kind: kind, round: round, folder: t.TempDir(), products: map[int]int{}, steps: map[int]map[int]bool{}, opened: map[int]bool{},
 				fed: federationtest.New(federationtest.Options{Seed: "fork", Period: 30 * time.Second, Tables: federation.Factored, MinCrowd: 2}),
 			}
 			c.start(ctx, clients+1)
@@ -87,6 +94,7 @@ func (c *cluster) start(ctx context.Context, members int) {
 		c.hosts[n].Ledger.SetSliceSize(c.kind.Shape.Slice)
 		config, own := c.hosts[n].Config(n), server{c.hosts[n], c, n}
 		config.Kind, config.Archive, config.Peers, config.Disk = c.kind, openingArchive{}, own, own
+		config.Scheduler = spinDetector{config.Scheduler, new(int)}
 		config.Secret = func([]byte) *submission.SealingSecret { return parsed }
 		c.managers[n] = must.Get(round.New(config))
 		block = append(block, ledger.Signed{From: n, Statement: ledger.SealingKey{Serial: 1, Key: public}})
@@ -104,7 +112,7 @@ func (c *cluster) start(ctx context.Context, members int) {
 func (c *cluster) upload(client uint32) {
 	post := record.Post{Text: fmt.Sprint("a secret, number ", 7*client), Nonce: 1}
 	sender := submission.Sender{Federation: c.fed.ID(), Key: roundtest.ClientKey(client)}
-	c.managers[1].Upload(must.Get(sender.Build(number, client, claim.Encoder{Shape: c.kind.Shape}, c.view().Terms.SealingKeys, new(record.Pad(post)))))
+	c.managers[1].Upload(must.Get(sender.Build(c.round, client, claim.Encoder{Shape: c.kind.Shape}, c.view().Terms.SealingKeys, new(record.Pad(post)))))
 	c.posts = append(c.posts, post)
 }
 
@@ -127,8 +135,8 @@ func (c *cluster) pending(servers ...int) (block []ledger.Signed) {
 				if c.edit != nil {
 					signed.Statement = c.edit(signed)
 				}
-				if opened, is := e.(ledger.Opened); is {
-					c.opened[n] = opened.Hash
+				if _, is := e.(ledger.Opened); is {
+					c.opened[n] = true
 				} else if signed.Statement == nil {
 					held = append(held, e)
 				} else {
@@ -149,21 +157,22 @@ func (c *cluster) runLog(blocks int, servers ...int) {
 	synctest.Wait()
 }
 
-func closeVotes() (votes []ledger.Signed) {
+// byFive returns a block in which five servers say the same.
+func byFive(e ledger.Statement) (votes []ledger.Signed) {
 	for _, n := range []int{1, 2, 3, 6, 7} {
-		votes = append(votes, ledger.Signed{From: n, Statement: ledger.Close{Round: number}})
+		votes = append(votes, ledger.Signed{From: n, Statement: e})
 	}
 	return votes
 }
 
 // finish closes the round, and runs the log for long enough to open it.
 func (c *cluster) finish() {
-	c.apply(closeVotes(), all...)
+	c.apply(byFive(ledger.Close{Round: c.round}), all...)
 	c.runLog(40, all...)
 }
 
 func (c *cluster) view() (v ledger.View) {
-	c.hosts[6].View(func(l *ledger.Ledger) { v = l.Rounds()[number-l.Rounds()[0].Number] })
+	c.hosts[6].View(func(l *ledger.Ledger) { v = l.Rounds()[c.round-l.Rounds()[0].Number] })
 	return v
 }
 
@@ -172,7 +181,7 @@ func (c *cluster) wantPosts(servers ...int) {
 	c.t.Helper()
 	record.Sort(c.posts)
 	for _, n := range servers {
-		saved, _ := server{cluster: c, self: n}.Read(number, round.RecordFile)
+		saved, _ := server{cluster: c, self: n}.Read(c.round, round.RecordFile)
 		if got, err := record.ParseRecord(saved); err != nil || !slices.Equal(got.Posts, c.posts) || got.Count != len(c.posts) {
 			c.t.Errorf("server %d has the record %+v: %v", n, got, err)
 		}
@@ -189,6 +198,19 @@ func (c *cluster) checks() (names []string) {
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// A spinDetector ends a test in which a task works without end. Virtual time would stand still for ever.
+type spinDetector struct {
+	task.Scheduler
+	jobs *int
+}
+
+func (d spinDetector) Unlocked(f func()) {
+	if *d.jobs++; *d.jobs > 200_000 {
+		panic("a task spins")
+	}
+	d.Scheduler.Unlocked(f)
 }
 
 // A server is one server's [round.Peers], and its [round.Disk], whose written files are real.
@@ -220,8 +242,12 @@ func (s server) Push(to int, send func(wire.Sender) error) bool {
 }
 
 func (s server) Call(ctx context.Context, to int, request wire.Message, limit int, handle func(wire.Message) error) error {
+	if _, pull := request.(*wire.WantProducts); pull && s.self == s.neverPulls {
+		return errors.New("no reply")
+	}
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
+	refused := false // a reply that is under way may still come after the caller has cancelled
 	return s.managers[to].HandleRequest(ctx, s.self, request, roundtest.SendFunc(func(m wire.Message) {
 		s.note(to, m)
 		replies := []wire.Message{m}
@@ -234,7 +260,8 @@ func (s server) Call(ctx context.Context, to int, request wire.Message, limit in
 			if _, signature := m.(*wire.BucketSignature); signature { // nobody waits for a bucket of a fork
 				continue
 			}
-			if m, err := wire.Read(&b, limit); ctx.Err() != nil || err != nil || handle(m) != nil {
+			if m, err := wire.Read(&b, limit); refused || err != nil || handle(m) != nil {
+				refused = true
 				hangUp()
 			}
 		}

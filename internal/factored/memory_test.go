@@ -35,7 +35,7 @@ func TestMemoryStaysWithinItsBoundWhateverIsPosted(t *testing.T) {
 	withCluster(t, "", kind, clients, func(c *cluster) {
 		c.edit = holdBack[ledger.VerdictVote](all...)
 		c.editProducts(func(int, wire.Product) []wire.Message { return nil }, 7)
-		c.apply(closeVotes(), all...)
+		c.apply(byFive(ledger.Close{Round: number}), all...)
 		c.runLog(3, all...)
 		before, most := liveBytes(), 0
 		c.edit = nil

@@ -11,8 +11,10 @@ import (
 	"github.com/lanternwall/lanternwall/internal/factored"
 	"github.com/lanternwall/lanternwall/internal/factored/share"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/roundtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 // editProducts has some servers' chunks replaced, on their way to anyone.
@@ -55,6 +57,27 @@ func TestTrapNoProductShareLeavesBeforeTheVerdict(t *testing.T) {
 	})
 }
 
+func TestTrapNothingIsRevealedOfTooSmallACrowd(t *testing.T) {
+	withCluster(t, "", narrow, 1, func(c *cluster) {
+		if c.finish(); c.view().Verdict.Outcome != record.TooFew || len(c.products) > 0 {
+			c.t.Errorf("the verdict is %v, and these chunks were sent: %v", c.view().Verdict.Outcome, c.products)
+		}
+	})
+}
+
+func TestAServerWhoseAuditIsOvertakenFetchesTheCoin(t *testing.T) {
+	withCluster(t, "", narrow, 4, func(c *cluster) {
+		c.intercept = func(_, to int, m wire.Message) []wire.Message {
+			if _, share := m.(*wire.Share); share && to == 1 {
+				return nil
+			}
+			return []wire.Message{m}
+		}
+		c.finish()
+		c.wantPosts(all...)
+	})
+}
+
 func TestACheckIsBegunOnlyIfASeventhShareIsLate(t *testing.T) {
 	for late, want := range map[time.Duration][]string{
 		240 * time.Millisecond: nil,
@@ -85,9 +108,28 @@ func TestHonestServersWidenWithoutACheck(t *testing.T) {
 	})
 }
 
+func TestAWideningWaitsForTheEndOfTheRoundBefore(t *testing.T) {
+	withClusterIn(t, "", number+1, wide, 7, func(c *cluster) {
+		c.apply(byFive(ledger.Close{Round: number}), all...)
+		c.apply(byFive(ledger.VerdictVote{Round: number, Verdict: record.Verdict{Outcome: record.Published, Participants: 2}}), all...)
+		if c.finish(); !c.managers[1].HasTexts(c.round) || c.view().Commitments(1) != nil {
+			c.t.Fatalf("it must have the sheet, and no more: the first slice has %d hashes", len(c.view().Commitments(1)))
+		}
+		c.apply(byFive(ledger.VoidVote{Round: number}), all...)
+		c.runLog(2, all...)
+		c.wantPosts(all...)
+	})
+}
+
 func TestFalseProductSharesAreOutvotedAndNamed(t *testing.T) {
 	withCluster(t, "", wide, 7, func(c *cluster) {
 		c.editProducts(falsify, 7)
+		c.finish()
+		c.wantPosts(all...)
+		c.hosts[1].WantLies("7 share")
+	})
+	withCluster(t, "late", narrow, 4, func(c *cluster) {
+		c.editProducts(func(from int, p wire.Product) []wire.Message { time.Sleep(time.Second); return falsify(from, p) }, 7)
 		c.finish()
 		c.wantPosts(all...)
 		c.hosts[1].WantLies("7 share")
@@ -126,7 +168,7 @@ func TestTrapAShareThatWasNotCommittedToIsNotUsed(t *testing.T) {
 		}
 		c.finish()
 		c.wantPosts(5, 7)
-		if _, opened := c.opened[1]; opened {
+		if c.opened[1] {
 			c.t.Error("server 1 has opened the sheet with four committed shares")
 		}
 	})
@@ -153,6 +195,11 @@ func TestAChunkOutOfPlaceIsNotTaken(t *testing.T) {
 			c.hosts[1].WantLies()
 		})
 	}
+	withCluster(t, "after the window has moved", wide, 7, func(c *cluster) {
+		c.editProducts(func(_ int, p wire.Product) []wire.Message { time.Sleep(3 * time.Second); return []wire.Message{&p} }, 7)
+		c.finish()
+		c.wantPosts(all...)
+	})
 	withCluster(t, "one too many", narrow, 4, func(c *cluster) {
 		c.editProducts(func(_ int, p wire.Product) []wire.Message {
 			if p.Offset > 0 {
@@ -219,6 +266,21 @@ func TestAShareIsSentAgainOnlyAfterARest(t *testing.T) {
 	})
 }
 
+func TestOnlyWhatIsRepeatedOverASlowLinkCostsARest(t *testing.T) {
+	withCluster(t, "", wide, 7, func(c *cluster) {
+		c.neverPulls = 7
+		c.finish()
+		for slice, rest := range []time.Duration{0, 2*time.Second + round.Tick} {
+			slow := roundtest.SendFunc(func(wire.Message) { time.Sleep(time.Second) })
+			c.managers[1].HandleRequest(c.t.Context(), 7, &wire.WantProducts{Round: number, Count: 1}, slow)
+			began, next := time.Now(), &wire.WantProducts{Round: number, First: uint32(1 + slice), Count: 1}
+			if c.managers[1].HandleRequest(c.t.Context(), 7, next, roundtest.SendFunc(func(wire.Message) {})); time.Since(began) != rest {
+				c.t.Errorf("after the sheet was sent %d times, the next share took %v", slice+1, time.Since(began))
+			}
+		}
+	})
+}
+
 func TestARequestGetsOnlyWhatThereIs(t *testing.T) {
 	withCluster(t, "", narrow, 4, func(c *cluster) {
 		c.finish()
@@ -230,9 +292,7 @@ func TestARequestGetsOnlyWhatThereIs(t *testing.T) {
 				c.t.Errorf("%+v: want %d chunks", request, want)
 			}
 		}
-		for _, n := range all[:5] {
-			c.apply([]ledger.Signed{{From: n, Statement: ledger.VoidVote{Round: number}}}, 1)
-		}
+		c.apply(byFive(ledger.VoidVote{Round: number}), 1)
 		if time.Sleep(time.Second); c.ask(&wire.WantProducts{Round: number, Count: 1}) > 0 {
 			c.t.Error("it sends a share of a voided round")
 		}
