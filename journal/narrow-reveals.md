@@ -61,4 +61,4 @@ Every restart then accepts the sheet again, so no operator could ever void the r
 
 ## Costs
 
-FIGURES
+See [the protocol](../docs/factored-tables.md#memory-and-disk) for memory and disk.

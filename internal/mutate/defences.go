@@ -63,6 +63,9 @@ var defences = []defence{
 		{"internal/round/witness.go", "if err := r.saveAdmissions(); err != nil {", "if r.Spawn(func() { r.saveAdmissions() }); false {"},
 	}, schedules, "voting: .* before its admissions are on disk"},
 	{"simulation/early-check", earlyChecks, schedules, "with [0-6] hashes in its log"},
+	{"simulation/witnessed-check", []edit{
+		{"internal/factored/checks.go", "return s.r.Witnessed(ledger.CheckFact(v.Number(), c.k))", "return true"},
+	}, trial{test: []string{"./internal/factored", "-run=TestTrapOnlyWitnessedHashes"}}, "on the word of four ledgers"},
 	{"simulation/triple", []edit{
 		{"internal/factored/tally/reveal.go", "kind*Checks + k - FirstCheck", "kind%2*Checks + k - FirstCheck"},
 	}, schedules, "opens a triple again"},
