@@ -2,7 +2,7 @@
 
 #include "textflag.h"
 
-// func matricesGFNI(matrices *[8]uint64, left *byte, stride, pairs int)
+// func matricesGFNI(matrices *[64]byte, left *byte, stride, pairs int)
 TEXT ·matricesGFNI(SB), NOSPLIT, $0-32
 	MOVQ matrices+0(FP), DI
 	MOVQ left+8(FP), SI
@@ -71,7 +71,7 @@ pair:
 	VMOVDQU64 b, 64(DI) \
 	ADDQ R8, DI
 
-// func addTileGFNI(table *byte, stride int, panel *[panelColumns]byte, matrices *[8]uint64, pairs int)
+// func addTileGFNI(table *byte, stride int, panel *[panelColumns]byte, matrices *[64]byte, pairs int)
 TEXT ·addTileGFNI(SB), NOSPLIT, $0-40
 	MOVQ table+0(FP), DI
 	MOVQ stride+8(FP), R8
@@ -108,96 +108,128 @@ done:
 	VZEROALL
 	RET
 
-// func offsetsAVX2(offsets *[8]uint16, left *byte, stride, n int)
-TEXT ·offsetsAVX2(SB), NOSPLIT, $0-32
-	MOVQ offsets+0(FP), DI
+// TIMES sets x to one row's shuffle, which gives four bits.
+#define TIMES(row, x) \
+	MOVBLZX (row)(SI), AX \
+	MOVBLZX (row)(SI)(R8*1), DX \
+	SHLL $4, AX \
+	SHLL $4, DX \
+	VMOVDQU (BX)(AX*1), x \
+	VPXOR (256*16)(BX)(DX*1), x, x
+
+// SHUFFLE stores the shuffle of two rows: the first in the low nibbles, and the second in the high ones.
+#define SHUFFLE(row) \
+	TIMES(row, X0) \
+	TIMES(row+1, X1) \
+	VPSLLW $4, X1, X1 \
+	VPOR X1, X0, X0 \
+	VMOVDQU X0, (8*row)(DI)
+
+// func shufflesAVX2(shuffles *[64]byte, left *byte, stride, pairs int, times *[2][256][16]byte)
+TEXT ·shufflesAVX2(SB), NOSPLIT, $0-40
+	MOVQ shuffles+0(FP), DI
 	MOVQ left+8(FP), SI
 	MOVQ stride+16(FP), R8
-	MOVQ n+24(FP), CX
-
-list:
-	VPMOVZXBW (SI), X0
-	VPSLLW $4, X0, X0
-	VMOVDQU X0, (DI)
-	ADDQ R8, SI
-	ADDQ $16, DI
-	DECQ CX
-	JNZ list
-	VZEROALL
-	RET
-
-// LOOKUP adds the products of 32 nibbles with two rows' factors, whose shuffles are in Y8 and Y9.
-#define LOOKUP(offset, first, second) \
-	VMOVDQU (offset)(SI), Y10 \
-	VPSHUFB Y10, Y8, Y11 \
-	VPSHUFB Y10, Y9, Y12 \
-	VPXOR Y11, first, first \
-	VPXOR Y12, second, second
-
-#define PRODUCT(i) \
-	MOVWLZX (16*i)(BX), AX \
-	MOVWLZX (16*i+2)(BX), DX \
-	VBROADCASTI128 (R9)(AX*1), Y8 \
-	VBROADCASTI128 (R9)(DX*1), Y9 \
-	LOOKUP(128*i, Y0, Y4) \
-	LOOKUP(128*i+32, Y1, Y5) \
-	LOOKUP(128*i+64, Y2, Y6) \
-	LOOKUP(128*i+96, Y3, Y7)
-
-// SUMS applies a macro to each of two rows' four sums, and to its place.
-#define SUMS(m) \
-	m(Y0, (DI)); m(Y1, 32(DI)); m(Y2, 64(DI)); m(Y3, 96(DI)) \
-	m(Y4, (R8)); m(Y5, 32(R8)); m(Y6, 64(R8)); m(Y7, 96(R8))
-
-#define BEGIN(sum, place) PREFETCHT0 place; VPXOR sum, sum, sum
-#define END(sum, place)   VPXOR place, sum, sum; VMOVDQU sum, place
-
-// func addTileAVX2(table *byte, stride int, panel *[panelColumns]byte, offsets *uint16, pairs int)
-TEXT ·addTileAVX2(SB), NOSPLIT, $0-40
-	MOVQ table+0(FP), DI
-	MOVQ stride+8(FP), R8
-	MOVQ panel+16(FP), SI
-	MOVQ offsets+24(FP), BX
-	MOVQ pairs+32(FP), CX
-	LEAQ ·nibbleShuffles(SB), R9
-	ADDQ DI, R8
-	SUMS(BEGIN)
+	MOVQ pairs+24(FP), CX
+	MOVQ times+32(FP), BX
 
 pair:
-	PRODUCT(0)
-	PRODUCT(1)
-	ADDQ $256, SI
-	ADDQ $32, BX
+	SHUFFLE(0); SHUFFLE(2); SHUFFLE(4); SHUFFLE(6)
+	LEAQ (SI)(R8*2), SI
+	ADDQ $64, DI
 	DECQ CX
 	JNZ pair
-
-	SUMS(END)
 	VZEROALL
 	RET
 
-#define SPLIT(offset) \
-	VMOVDQU offset(SI), Y0 \
-	VPSRLW $4, Y0, Y1 \
-	VPAND Y2, Y0, Y0 \
-	VPAND Y2, Y1, Y1 \
-	VMOVDQU Y0, offset(DI) \
-	VMOVDQU Y1, (offset+128)(DI)
+#define FIFTEENS MOVL $15, AX; VMOVD AX, X15; VPBROADCASTB X15, Y15
 
-// func splitAVX2(panel *[panelColumns]byte, right *byte, stride, pairs int)
-TEXT ·splitAVX2(SB), NOSPLIT, $0-32
+// MAP looks the low nibbles of v up in low, and leaves the results in v. It looks the high ones up in
+// high, and leaves those in Y10.
+#define MAP(v, low, high) \
+	VPSRLW $4, v, Y10 \
+	VPAND Y15, v, v \
+	VPAND Y15, Y10, Y10 \
+	VPSHUFB v, low, v \
+	VPSHUFB Y10, high, Y10
+
+#define NARROW(offset) \
+	VMOVDQU offset(SI), Y0 \
+	MAP(Y0, Y8, Y9) \
+	VPOR Y10, Y0, Y0 \
+	VMOVDQU Y0, offset(DI)
+
+// func panelAVX2(panel *[panelColumns]byte, right *byte, stride, pairs int, bits *[16]byte)
+TEXT ·panelAVX2(SB), NOSPLIT, $0-40
 	MOVQ panel+0(FP), DI
 	MOVQ right+8(FP), SI
 	MOVQ stride+16(FP), R8
 	MOVQ pairs+24(FP), CX
-	MOVL $15, AX
-	VMOVD AX, X2
-	VPBROADCASTB X2, Y2
+	MOVQ bits+32(FP), BX
+	VBROADCASTI128 (BX), Y8
+	VPSLLW $2, Y8, Y9
+	FIFTEENS
 
 pair:
-	SPLIT(0); SPLIT(32); SPLIT(64); SPLIT(96)
+	NARROW(0); NARROW(32); NARROW(64); NARROW(96)
 	ADDQ R8, SI
-	ADDQ $256, DI
+	ADDQ $128, DI
 	DECQ CX
 	JNZ pair
+	VZEROALL
+	RET
+
+// COLUMNS applies a macro to each 32 columns' offset, and their sums for rows 0 and 1, and 2 and 3.
+#define COLUMNS(m) m(0, Y0, Y4); m(32, Y1, Y5); m(64, Y2, Y6); m(96, Y3, Y7)
+
+#define BEGIN(offset, a, b) \
+	VPXOR a, a, a \
+	VPXOR b, b, b \
+	PREFETCHT0 offset(DI) \
+	PREFETCHT0 offset(DI)(R8*1) \
+	PREFETCHT0 offset(R9) \
+	PREFETCHT0 offset(R9)(R8*1)
+
+#define LOOKUP(offset, a, b) \
+	VMOVDQU offset(SI), Y10 \
+	VPSHUFB Y10, Y8, Y11 \
+	VPSHUFB Y10, Y9, Y12 \
+	VPXOR Y11, a, a \
+	VPXOR Y12, b, b
+
+// JOIN adds the nibbles of a sum, as bytes, to a row and the next.
+#define JOIN(offset, sum, row) \
+	MAP(sum, Y8, Y8) \
+	VPXOR offset(row), sum, sum \
+	VPXOR offset(row)(R8*1), Y10, Y10 \
+	VMOVDQU sum, offset(row) \
+	VMOVDQU Y10, offset(row)(R8*1)
+
+#define END(offset, a, b) JOIN(offset, a, DI); JOIN(offset, b, R9)
+
+// func addTileAVX2(table *byte, stride int, panel *[panelColumns]byte, shuffles *byte, pairs int, join *[16]byte)
+TEXT ·addTileAVX2(SB), NOSPLIT, $0-48
+	MOVQ table+0(FP), DI
+	MOVQ stride+8(FP), R8
+	MOVQ panel+16(FP), SI
+	MOVQ shuffles+24(FP), BX
+	MOVQ pairs+32(FP), CX
+	LEAQ (DI)(R8*2), R9
+	COLUMNS(BEGIN)
+	PCALIGN $64
+
+pair:
+	VBROADCASTI128 (BX), Y8
+	VBROADCASTI128 16(BX), Y9
+	COLUMNS(LOOKUP)
+	ADDQ $128, SI
+	ADDQ $64, BX
+	DECQ CX
+	JNZ pair
+
+	MOVQ join+40(FP), BX
+	VBROADCASTI128 (BX), Y8
+	FIFTEENS
+	COLUMNS(END)
 	VZEROALL
 	RET
