@@ -60,7 +60,7 @@ var defences = []defence{
 		{"internal/ledger/absent.go", "if namers > federation.Faulty {", "if namers > 0 {"},
 	}, schedules, "invariant 4: |progress: "},
 	{"simulation/admissions", []edit{
-		{"internal/round/witness.go", "if err := r.saveAdmissions(); err != nil {", "if r.Spawn(func() { r.saveAdmissions() }); false {"},
+		{"internal/round/witness.go", "if err := r.saveAdmissions(); err != nil {", "r.Spawn(func() { r.saveAdmissions() }); if err := error(nil); false {"},
 	}, schedules, "voting: .* before its admissions are on disk"},
 	{"simulation/early-check", earlyChecks, schedules, "with [0-6] hashes in its log"},
 	{"simulation/witnessed-check", []edit{
@@ -94,7 +94,7 @@ var defences = []defence{
 		{"internal/factored/reveal/reveal.go",
 			"len(servers) < submission.Servers ||",
 			"len(servers) < submission.Servers-1 ||"},
-	}, schedules, "invariant [25]: server"},
+	}, schedules, "invariant [25]: server|without a sheet that has overflowed|product share .* not of the same values"},
 	{"simulation/four-votes", []edit{
 		{"internal/ledger/ledger.go", "s.size() >= federation.Quorum", "s.size() >= federation.Quorum-1"},
 	}, schedules, "invariant [45]: "},
