@@ -101,7 +101,7 @@ func TestNoSnapshotOfASecondHistoryIsTaken(t *testing.T) {
 			before := filesOf(l)
 			stopped, height := catchUpFrom(l, others, all[:5], nil), l.chain.head().height
 			if test.forkAt > own {
-				for l.Resume(HeldForTrails) == nil {
+				for test.ahead == far && l.Resume(HeldForTrails) == nil { // blocks need no word
 					stopped, height = catchUpFrom(l, others, all[:5], nil), l.chain.head().height
 				}
 				if stopped != nil || height != test.ahead {

@@ -156,7 +156,7 @@ func TestChaos(t *testing.T) {
 			break
 		}
 		time.Sleep(time.Duration(random.IntN(100)) * time.Millisecond)
-		victim, fault := live[random.IntN(len(live))], random.IntN(6)
+		victim, fault := live[random.IntN(len(live))], random.IntN(7)
 		t.Logf("fault %d at server %d of %v", fault, victim, live)
 		switch fault {
 		case 0:
@@ -184,6 +184,10 @@ func TestChaos(t *testing.T) {
 			c.stop(victim)
 			c.start(spare)
 			live = append(without(live, victim), spare)
+		case 6:
+			c.loseHome(victim)
+			c.start(victim)
+			c.resume(victim)
 		}
 		c.commit(live...)
 	}
