@@ -57,10 +57,13 @@ func Main(root *cobra.Command) {
 	cmd, err := root.ExecuteContextC(ctx)
 	discardUnread()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, root.Name()+":", err)
+		fmt.Fprintln(cmd.ErrOrStderr(), root.Name()+":", err)
 		if !argsAccepted { // cobra's own refusals do not say what to do
 			fmt.Fprintf(os.Stderr, "To see how to write it, run: %s --help\n", cmd.CommandPath())
 		}
+	}
+	FlushOutput(cmd)
+	if err != nil {
 		os.Exit(1)
 	}
 }

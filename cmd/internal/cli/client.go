@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,6 +27,7 @@ func clientCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			overwriteFreedMemory()
+			DetachOutput(cmd, false, slog.LevelInfo)
 			out := cmd.OutOrStdout()
 			ready := func(url string) { fmt.Fprintf(out, "Read and post at %s\nKeep that address to yourself.\n", url) }
 			onChange := func(s string) { fmt.Fprintln(out, time.Now().Format(time.TimeOnly), s) }

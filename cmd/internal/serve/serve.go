@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternwall/lanternwall/cmd/internal/cli"
 	"github.com/lanternwall/lanternwall/internal/server"
 )
 
@@ -31,16 +32,13 @@ DIR/data, and rebuilds that from its peers if it is lost.`,
 			if err != nil {
 				return err
 			}
-			options := new(slog.HandlerOptions)
+			level := slog.LevelInfo
 			if verbose {
-				options.Level = slog.LevelDebug
+				level = slog.LevelDebug
 			}
-			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
-			if asJSON {
-				config.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
-			}
+			config.Logger = cli.DetachOutput(cmd, asJSON, level)
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // a server outlives its terminal
-			config.Restart = restart
+			config.Restart = func() error { cli.FlushOutput(cmd); return restart() }
 			return server.Run(cmd.Context(), config)
 		},
 	}
