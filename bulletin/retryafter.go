@@ -3,8 +3,9 @@ package bulletin
 import (
 	"fmt"
 	"net/http"
-	"strconv"
 	"time"
+
+	"github.com/lanternwall/lanternwall/internal/sys/retryafter"
 )
 
 // maxPause bounds a Retry-After, so that one slip does not lose a server for good.
@@ -19,12 +20,8 @@ type pause struct {
 
 // notePause returns a server's refusal, and remembers it if it came with a Retry-After.
 func (r *Reader) notePause(base string, header http.Header, refusal error) error {
-	until, _ := http.ParseTime(header.Get("Retry-After")) // or long ago
-	wait := time.Until(until)
-	if seconds, err := strconv.ParseUint(header.Get("Retry-After"), 10, 32); err == nil {
-		wait = time.Duration(seconds) * time.Second
-	}
-	if wait = min(wait, maxPause); wait <= 0 {
+	wait := min(retryafter.Delay(header), maxPause)
+	if wait <= 0 {
 		return refusal
 	}
 	refusal = fmt.Errorf("%w, and asks for a pause of %v", refusal, wait.Round(time.Second))

@@ -68,6 +68,7 @@ var leftOut = map[string]string{
 	"internal/server/keyring":   "it reads the server's own disk",
 	"internal/server/monitor":   "it takes no input from outside",
 	"internal/simulation":       "for tests",
+	"internal/sys/retryafter":   "it refuses nothing, and its callers bound what it returns",
 	"internal/sys/...":          "the rest take no input from outside",
 	"internal/ui/browser/...":   "it writes static files, which only the demo and the drill serve",
 	"internal/ui/browsertest":   "for tests",

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"syscall"
 
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 )
@@ -29,6 +30,8 @@ func listen(ports ...port) (closeAll func(), err error) {
 			advice := "stop what is using it"
 			if errors.Is(err, os.ErrPermission) {
 				advice = "start the server with its systemd unit, which may use ports below 1024"
+			} else if _, unknown := errors.AsType[*net.DNSError](err); unknown || errors.Is(err, syscall.EADDRNOTAVAIL) {
+				advice = "give this machine that address"
 			}
 			return nil, fmt.Errorf("cannot open the %s port (%w): %s, or choose another in %s",
 				p.name, err, advice, homedir.SettingsFile)

@@ -22,6 +22,8 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/textfile"
+	"github.com/lanternwall/lanternwall/internal/sys/tomlfile"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -104,7 +106,8 @@ type fileEntry struct {
 
 func parse(text []byte) (List, error) {
 	var file listFile
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file); err != nil {
+	text = textfile.Decode(text)
+	if err := tomlfile.Decode(text, &file); err != nil {
 		return nil, err
 	}
 	if file.Version > version {
@@ -120,12 +123,12 @@ func parse(text []byte) (List, error) {
 	list := List{}
 	for i, e := range slices.Concat(file.Lifted, file.Withheld) { // a post that is in both is withheld
 		if e.Post < 1 {
-			return nil, errors.New("posts count from 1")
+			return nil, fmt.Errorf("an entry for round %d needs a post, and posts count from 1", e.Round)
 		}
 		if i < len(file.Lifted) {
 			e.Reason = ""
 		} else if err := record.CheckReason(e.Reason); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("post %d of round %d: %w", e.Post, e.Round, err)
 		}
 		list[archive.Place{Round: e.Round, Post: e.Post}] = Entry{e.Reason, e.Serial}
 	}

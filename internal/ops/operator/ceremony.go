@@ -14,7 +14,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,6 +23,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/server/https"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/hostname"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 )
 
@@ -48,16 +48,17 @@ func (s Site) address(host string, offset int) string {
 	return net.JoinHostPort(host, strconv.Itoa(s.Port+offset))
 }
 
-var hostName = regexp.MustCompile(`^[A-Za-z0-9._-]+$`)
-
 // checkHost tells someone who gave a URL, or a host and port, what to write instead.
 func checkHost(host string) error {
-	if _, err := netip.ParseAddr(host); err == nil || hostName.MatchString(host) {
+	if hostname.CanBeDialled(host) {
 		return nil
+	}
+	if _, err := netip.ParseAddr(host); err == nil {
+		return fmt.Errorf("nobody can connect to %s: give --host the name or address at which others reach this machine", host)
 	}
 	meant := "wall.example.org"
 	for _, guess := range []string{"//" + host, host} {
-		if u, err := url.Parse(guess); err == nil && hostName.MatchString(u.Hostname()) {
+		if u, err := url.Parse(guess); err == nil && hostname.CanBeDialled(u.Hostname()) {
 			meant = u.Hostname()
 		}
 	}
@@ -68,6 +69,9 @@ func checkHost(host string) error {
 func (s Site) sign(key *federation.ServerKey, version uint64) (federation.Addresses, error) {
 	if err := checkHost(s.Host); err != nil {
 		return federation.Addresses{}, err
+	}
+	if u, err := url.Parse(s.URL); err == nil && u.Host != "" && !hostname.CanBeDialled(u.Hostname()) {
+		return federation.Addresses{}, fmt.Errorf("nobody can connect to %q: give --url the address at which readers reach the bulletin", s.URL)
 	}
 	if s.Port < 1 || s.Port > 65535-4 {
 		return federation.Addresses{}, errors.New("the port must be from 1 to 65531: the server uses ports up to PORT+4")
@@ -119,6 +123,9 @@ func Init(home string, site Site) error {
 		}
 	} else if site.Authority != "" {
 		return errors.New("an authority is only for HTTPS: add --https")
+	}
+	if err := settings.Listen.Check(); err != nil {
+		return fmt.Errorf("%w: choose another with --port or --url", err)
 	}
 	return createHome(home, card.Marshal(), func() error {
 		if err := homedir.PermitNewKey(home); err != nil {

@@ -42,7 +42,7 @@ func TestTheFenceIsUpBeforeTheVoteAndOnlyWithIt(t *testing.T) {
 			}
 			json.NewEncoder(w).Encode(s)
 		}))
-		must.Get(0, homedir.WriteHome(home, fed.Key(1), homedir.Settings{Listen: homedir.Listen{Clients: port, Peers: port, Web: port, Private: port}}))
+		must.Get(0, homedir.WriteHome(home, fed.Key(1), homedir.Settings{Listen: homedir.Listen{Clients: ":1", Peers: ":2", Web: ":3", Private: port}}))
 		must.Get(0, homedir.SaveFederation(filepath.Join(home, homedir.FederationFile), fed.Federation))
 		must.Get(0, os.MkdirAll(filepath.Join(data, "log"), 0o700))
 		must.Get(0, os.WriteFile(filepath.Join(data, "log", "0000000000000000.log"), must.Get(os.ReadFile("../../upgrade/testdata/segment.bin")), 0o600))

@@ -1,16 +1,16 @@
 package homedir
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net"
-	"strings"
-
-	"github.com/pelletier/go-toml/v2"
+	"net/netip"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server/https"
+	"github.com/lanternwall/lanternwall/internal/sys/hostname"
+	"github.com/lanternwall/lanternwall/internal/sys/textfile"
+	"github.com/lanternwall/lanternwall/internal/sys/tomlfile"
 )
 
 // Settings are an operator's own choices, kept in server.toml.
@@ -74,11 +74,11 @@ type settingsFile struct {
 // ParseSettings reads the contents of server.toml.
 func ParseSettings(text []byte) (Settings, error) {
 	var file settingsFile
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		return Settings{}, fmt.Errorf("there is no setting called %s", strings.Join(unknown.Errors[0].Key(), "."))
-	} else if err != nil {
+	if err := tomlfile.Decode(textfile.Decode(text), &file); err != nil {
 		return Settings{}, err
+	}
+	if file.Version == 0 {
+		return Settings{}, fmt.Errorf("it must begin with version = %d", settingsVersion)
 	}
 	if file.Version != settingsVersion {
 		return Settings{}, fmt.Errorf("its version is %d, and this program reads version %d",
@@ -92,18 +92,54 @@ func ParseSettings(text []byte) (Settings, error) {
 			return Settings{}, err
 		}
 	}
-	l := file.Listen
-	for _, address := range []string{l.Clients, l.Peers, l.Web, l.Private} {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return Settings{}, fmt.Errorf("clients, peers, web and private under [listen] "+
-				"must each be host:port, not %q", address)
-		}
+	if err := file.Listen.Check(); err != nil {
+		return Settings{}, err
 	}
 	for _, route := range file.Routes {
 		if route.Server < 1 || route.Server > federation.Size {
 			return Settings{}, fmt.Errorf("a route names server %d, but servers are numbered 1 to %d",
 				route.Server, federation.Size)
 		}
+		if host, _, ok := splitAddress(route.Peer); route.Peer != "" && (!ok || host != "" && !hostname.CanBeDialled(host)) {
+			return Settings{}, fmt.Errorf("peer in the route to server %d must be that server's %s, not %q",
+				route.Server, addressForm, route.Peer)
+		}
 	}
 	return file.Settings, nil
+}
+
+const addressForm = "host:port, with a port from 1 to 65535"
+
+func splitAddress(address string) (host string, port int, ok bool) {
+	host, service, err := net.SplitHostPort(address)
+	if err == nil {
+		port, err = net.LookupPort("tcp", service)
+	}
+	return host, port, err == nil && port != 0
+}
+
+// Check refuses addresses at which no machine could listen.
+func (l Listen) Check() error {
+	type socket struct {
+		name, host string // the host is empty for every interface
+		port       int
+	}
+	var taken []socket
+	for _, setting := range [][2]string{{"clients", l.Clients}, {"peers", l.Peers}, {"web", l.Web}, {"private", l.Private}} {
+		name, address := setting[0], setting[1]
+		host, port, ok := splitAddress(address)
+		if ip, _ := netip.ParseAddr(host); ip.IsUnspecified() {
+			host = ""
+		}
+		if !ok || host != "" && !hostname.CanBeDialled(host) {
+			return fmt.Errorf("%s under [listen] must be %s, not %q", name, addressForm, address)
+		}
+		for _, other := range taken {
+			if other.port == port && (other.host == host || other.host == "" || host == "") {
+				return fmt.Errorf("%s and %s under [listen] both have port %d", other.name, name, port)
+			}
+		}
+		taken = append(taken, socket{name, host, port})
+	}
+	return nil
 }

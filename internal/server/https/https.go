@@ -18,7 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,6 +28,8 @@ import (
 	"golang.org/x/crypto/acme"
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/hostname"
+	"github.com/lanternwall/lanternwall/internal/sys/retryafter"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -40,6 +42,7 @@ const (
 	// The backoff after a failure doubles. Let's Encrypt allows five failures an hour.
 	minBackoff, maxBackoff = 2 * time.Minute, time.Hour
 	orderTimeout           = 5 * time.Minute
+	maxRetryAfter          = 7 * 24 * time.Hour // the longest of its limits
 	closeTimeout           = 50 * time.Millisecond
 )
 
@@ -51,7 +54,7 @@ type Settings struct {
 
 // Validate says what to change, if anything.
 func (s Settings) Validate() error {
-	if _, err := netip.ParseAddr(s.Host); err == nil || s.Host == "" || strings.ContainsAny(s.Host, ":/") {
+	if !hostname.IsName(s.Host) {
 		return fmt.Errorf("HTTPS needs a host name, like wall.example.org, and not %q: "+
 			"point one at this machine, and use that", s.Host)
 	}
@@ -70,6 +73,8 @@ type Site struct {
 	certificate   atomic.Pointer[tls.Certificate]
 	challengeCert atomic.Pointer[tls.Certificate] // set while the authority checks the name
 	problem       atomic.Pointer[string]
+
+	notBefore time.Time // the authority has asked for no request until then; it outlasts a call of KeepRenewed
 }
 
 // Open starts from the certificate in dir, if there is one for that name.
@@ -167,9 +172,14 @@ func (s *Site) KeepRenewed(ctx context.Context) {
 			s.logger.Info("there is a new certificate for HTTPS",
 				"host", s.settings.Host, "expires", s.certificate.Load().Leaf.NotAfter)
 		} else {
+			if refusal, ok := errors.AsType[*acme.Error](err); ok && isBusy(refusal.StatusCode) {
+				s.notBefore = time.Now().Round(0).Add(max(backoff, min(retryafter.Delay(refusal.Header), maxRetryAfter)))
+				err = fmt.Errorf("the authority is busy, or has reached a limit (%w): wait, for the server asks again at %s",
+					refusal, s.notBefore.UTC().Format(time.RFC3339))
+			}
 			problem := sanitize.Text(err.Error())
 			s.problem.Store(&problem)
-			s.logger.Warn("cannot get a certificate for HTTPS", "err", problem, "next_try_in", backoff)
+			s.logger.Warn("cannot get a certificate for HTTPS", "err", problem, "next_try_in", max(backoff, time.Until(s.notBefore).Round(time.Second)))
 		}
 		// A certificate that is due as soon as it comes means a wrong clock. A new one would not help.
 		if err != nil || s.untilRenewal() <= 0 {
@@ -181,7 +191,8 @@ func (s *Site) KeepRenewed(ctx context.Context) {
 
 // awaitRenewal looks at the clock every hour, since timers stop while a machine is suspended.
 func (s *Site) awaitRenewal(ctx context.Context) bool {
-	for s.untilRenewal() > 0 && wait.Sleep(ctx, min(s.untilRenewal(), time.Hour)) {
+	left := func() time.Duration { return max(s.untilRenewal(), time.Until(s.notBefore)) }
+	for left() > 0 && wait.Sleep(ctx, min(left(), time.Hour)) {
 	}
 	return ctx.Err() == nil
 }
@@ -195,6 +206,19 @@ func (s *Site) untilRenewal() time.Duration {
 	return time.Until(c.Leaf.NotAfter.Add(-c.Leaf.NotAfter.Sub(c.Leaf.NotBefore) / 3))
 }
 
+func isBusy(status int) bool {
+	return status == http.StatusTooManyRequests || status >= http.StatusInternalServerError
+}
+
+// retryBackoff lets package acme repeat a request only after a stale nonce, or twice after a server's
+// error that names no delay. It would sit out any other refusal in silence.
+func retryBackoff(tries int, _ *http.Request, reply *http.Response) time.Duration {
+	if isBusy(reply.StatusCode) && (tries > 2 || reply.StatusCode == http.StatusTooManyRequests || retryafter.Delay(reply.Header) > 0) {
+		return 0
+	}
+	return time.Duration(min(tries, 10)) * time.Second
+}
+
 func (s *Site) renew(ctx context.Context) error {
 	account := s.accountKey()
 	// Written every time, so that no certificate is asked for which could not be kept.
@@ -203,7 +227,7 @@ func (s *Site) renew(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	client := &acme.Client{Key: account, DirectoryURL: s.settings.Authority}
+	client := &acme.Client{Key: account, DirectoryURL: s.settings.Authority, RetryBackoff: retryBackoff}
 	_, err := client.Register(ctx, new(acme.Account), acme.AcceptTOS)
 	if err != nil && !errors.Is(err, acme.ErrAccountAlreadyExists) {
 		return fmt.Errorf("cannot register with the authority (%w): "+
