@@ -123,6 +123,7 @@ type page struct {
 	Charts         []chart
 	Summary        record.Summary // of Newest
 	Live, Overdue  bool
+	InDoubt        bool   // there may be newer rounds
 	Next           uint64 // the round after Newest, or after Item's
 
 	// One round.
@@ -163,6 +164,7 @@ func (s *site) errorPage(r *http.Request, p httpError) reply {
 	title := localeFor(r).Say("site.error", p.Status)
 	content := page{Title: title, Message: p.Message}
 	if p == errBehind {
+		content.InDoubt = true
 		content.Next = s.archive.NextRound() // for a link to the rounds that are here
 	}
 	rep, err := s.render(r, "error", cacheNever, content)
@@ -177,10 +179,14 @@ func asset(contentType, body string) endpoint {
 	return func(*http.Request) (reply, error) { return rep, nil }
 }
 
-// before reads where a page of the timeline starts: by default, at the present.
+// before reads where a page of the timeline starts: by default, at the present. If that is
+// in doubt, it starts at the archive's end, unless the archive is empty.
 func (s *site) before(r *http.Request) (uint64, error) {
 	behind := s.checkUpToDate(r)
 	next, value := s.archive.NextRound(), r.URL.Query().Get("before")
+	if inDoubt(r) && next > 0 {
+		behind = nil
+	}
 	if value == "" {
 		return next, behind
 	}
@@ -199,7 +205,7 @@ func (s *site) front(r *http.Request) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	p := page{Next: before, Live: !r.URL.Query().Has("before")}
+	p := page{Next: before, Live: !r.URL.Query().Has("before"), InDoubt: inDoubt(r)}
 	if p.Items, p.Oldest, err = s.timeline(before, frontLimits, matchAll); err != nil {
 		return reply{}, err
 	}
@@ -240,7 +246,7 @@ func (s *site) search(r *http.Request) (reply, error) {
 	// What someone looks for is not for shared caches.
 	return s.render(r, "search", cacheNever, page{
 		Title: localeFor(r).Say("site.search"), Query: query, Items: withPosts(items),
-		Newest: max(before, 1) - 1, Oldest: oldest,
+		Newest: max(before, 1) - 1, Oldest: oldest, InDoubt: inDoubt(r),
 	})
 }
 

@@ -11,6 +11,7 @@ func StandbyHandler(file func() []byte) http.Handler {
 		w.Header().Set("Cache-Control", cacheNever)
 		w.Write(file())
 	})
+	mux.HandleFunc("OPTIONS /", preflight)
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Cache-Control", cacheNever)
 		http.Error(w, "This server is not serving the bulletin. "+

@@ -3,11 +3,17 @@ package web
 import (
 	"context"
 	"errors"
+	"fmt"
+	"html/template"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/ui/words"
 )
 
 func TestASiteThatIsNotUpToDateCallsNothingNewestOrMissing(t *testing.T) {
@@ -24,7 +30,7 @@ func TestASiteThatIsNotUpToDateCallsNothingNewestOrMissing(t *testing.T) {
 		f.publish("the second post")
 		const ok, missing, unsure = http.StatusOK, http.StatusNotFound, http.StatusServiceUnavailable
 		for path, want := range map[string][2]int{ // before and after it has caught up
-			"/": {unsure, ok}, "/?before=3": {unsure, ok}, "/search?q=post": {unsure, ok}, "/feed.atom": {unsure, ok},
+			"/feed.atom":   {unsure, ok},
 			"/api/v1/info": {unsure, ok}, "/api/v1/removals": {unsure, ok}, "/checkpoint": {unsure, ok}, "/policy": {unsure, ok},
 			"/api/v1/rounds/latest": {unsure, ok}, "/api/v1/rounds/latest.bin": {unsure, ok},
 
@@ -47,11 +53,57 @@ func TestASiteThatIsNotUpToDateCallsNothingNewestOrMissing(t *testing.T) {
 		}
 		upToDate = false
 		time.Sleep(2 * time.Second)
-		f.wants("/", `href="/?before=2"`)
+		f.wants("/round/2", `href="/?before=2"`)
 
 		go func() { time.Sleep(time.Second); f.publish("the third post") }()
 		f.wants("/api/v1/rounds/2?wait=5", "the third post")
 	})
+}
+
+func TestInAStallPagesShowTheArchiveWithANotice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, stall := newFixture(t), errors.New("cut off")
+		var doubt error
+		f.handler = Handler(f.archive.Federation, f.archive, Options{Confirm: func(context.Context) error { return doubt }})
+		doubt = stall
+		for _, path := range []string{"/", "/search?q=post"} {
+			if w := f.get(path); w.Code != http.StatusServiceUnavailable {
+				t.Errorf("%s of an empty archive has status %d", path, w.Code)
+			}
+		}
+		f.publish("the first post")
+		for _, l := range words.Languages {
+			notice, newest := template.HTMLEscapeString(l.Say("site.doubt")), template.HTMLEscapeString(l.Say("site.newest"))
+			link := fmt.Sprintf(`<a href="%s/?lang=%s">`, f.archive.Federation().Server(7).URL, l.Code)
+			for _, path := range []string{"/?", "/?before=2&", "/search?q=post&", "/search?q=post&before=2&"} {
+				path += "lang=" + l.Code
+				for range 2 { // no time passes, so the site may have kept the other kind of page
+					doubt = stall
+					f.wants(path, "the first post", notice, link, "!<h1>"+newest, "!data-newest")
+					if w := f.get(path); w.Code != http.StatusOK {
+						t.Errorf("%s has status %d", path, w.Code)
+					}
+					doubt = nil
+					f.wants(path, "the first post", "!"+notice)
+				}
+			}
+			f.wants("/?lang="+l.Code, "<h1>"+newest)
+		}
+	})
+}
+
+// heldBack is the archive of a server that has just started.
+type heldBack struct{ Archive }
+
+func (heldBack) View(uint64, func(*io.SectionReader) error) error { return archive.ErrUnconfirmed }
+
+func TestInAStallAServerThatHoldsItsTextsBackShowsNone(t *testing.T) {
+	f := newFixture(t)
+	f.publish("the first post")
+	f.handler = Handler(f.archive.Federation, heldBack{f.archive}, Options{Confirm: func(context.Context) error { return errors.New("cut off") }})
+	for _, path := range []string{"/", "/?before=1", "/search?q=first", "/round/0"} {
+		f.wants(path, "!the first post", errBehind.Error(), f.archive.Federation().Server(7).URL)
+	}
 }
 
 // The archive gets a round only while the request is being confirmed, as after a pause.

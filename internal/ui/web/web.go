@@ -66,31 +66,32 @@ type Options struct {
 
 	// Confirm, if set, returns nil once the archive is known to have every round that was published before
 	// the call. Without that the site calls nothing the newest and no round unpublished, and answers 503 instead.
+	// The front page and search then show the archive, with a notice.
 	Confirm func(context.Context) error
 }
 
 // ageHeader tells "not published yet" from any other 404. It has the age of that knowledge in seconds, always 0.
 const ageHeader = "Lanternwall-Age"
 
-// confirmedKey marks the context of a request for which [Options.Confirm] has succeeded.
+// confirmedKey, in a request's context, says whether [Options.Confirm] has succeeded. It is absent until that has been called.
 type confirmedKey struct{}
 
 // checkUpToDate returns errBehind until the request is confirmed. The route group then confirms it, and tries again.
 func (o Options) checkUpToDate(r *http.Request) error {
-	if o.Confirm != nil && r.Context().Value(confirmedKey{}) == nil {
+	if o.Confirm != nil && r.Context().Value(confirmedKey{}) != true {
 		return errBehind
 	}
 	return nil
 }
 
-// confirmed returns the request, marked as confirmed if it could be.
+// inDoubt reports whether the request could not be confirmed.
+func inDoubt(r *http.Request) bool { return r.Context().Value(confirmedKey{}) == false }
+
+// confirmed returns the request, marked with whether it could be confirmed.
 func (o Options) confirmed(r *http.Request) *http.Request {
 	ctx, cancel := context.WithTimeout(r.Context(), maxConfirmWait)
 	defer cancel()
-	if o.Confirm(ctx) != nil {
-		return r
-	}
-	return r.WithContext(context.WithValue(r.Context(), confirmedKey{}, true))
+	return r.WithContext(context.WithValue(r.Context(), confirmedKey{}, o.Confirm(ctx) == nil))
 }
 
 // newest guards an endpoint whose answer is true only of the present.
@@ -115,6 +116,7 @@ type site struct {
 func Handler(fed func() *federation.Federation, source Archive, o Options) http.Handler {
 	s := &site{Options: o, fed: fed, archive: source, longPolls: make(chan struct{}, maxWaiting)}
 	mux := http.NewServeMux()
+	mux.HandleFunc("OPTIONS /", preflight)
 	// Nobody can join without this file. It is made once for all readers, so it waits in no queue.
 	s.route(mux, "GET /federation.toml", s.federationFile())
 	// Three route groups, so that a flood of searches starves neither the pages nor
@@ -259,15 +261,19 @@ func (s *site) route(mux *http.ServeMux, pattern string, respond func(http.Heade
 // for a second or until the next round: every open page asks for the same thing at
 // once. The route group's queue protects the cache.
 func (s *site) cached(e endpoint, choose func(*http.Request) *locale) endpoint {
-	cache := make(map[*locale]reply)
+	type key struct {
+		*locale
+		inDoubt bool
+	}
+	cache := make(map[key]reply)
 	var next uint64
 	var cachedAt time.Time
 	return func(r *http.Request) (reply, error) {
-		wanted := choose(r)
+		wanted := key{choose(r), inDoubt(r)}
 		if query := r.URL.RawQuery; query != "" && query != "lang="+wanted.Code {
 			return e(r)
 		}
-		if err := s.checkUpToDate(r); err != nil {
+		if err := s.checkUpToDate(r); err != nil && !wanted.inDoubt {
 			return reply{}, err
 		}
 		if now := s.archive.NextRound(); now != next || time.Since(cachedAt) > time.Second {
@@ -291,4 +297,13 @@ func setSecurityHeaders(h http.Header) {
 	h.Set("Referrer-Policy", "no-referrer")
 	h.Set("Cross-Origin-Opener-Policy", "same-origin")
 	h.Set("Access-Control-Allow-Origin", "*") // all of it is public, and there are no cookies
+	h.Set("Access-Control-Expose-Headers", "*")
+}
+
+// preflight lets a page of another origin send any header, such as If-None-Match.
+func preflight(w http.ResponseWriter, _ *http.Request) {
+	setSecurityHeaders(w.Header())
+	w.Header().Set("Access-Control-Allow-Headers", "*")
+	w.Header().Set("Access-Control-Max-Age", "86400")
+	w.WriteHeader(http.StatusNoContent)
 }

@@ -21,26 +21,33 @@ function show() {
 }
 
 // The heading calls the rounds the newest only while the server does.
-const heading = live().querySelector("h1").textContent;
 function vouch(sure) {
   for (const rendering of [live(), pending]) {
-    if (rendering) rendering.querySelector("h1").textContent = sure ? heading : rendering.dataset.behind;
+    const { newest, behind } = rendering?.dataset ?? {};
+    if (newest) rendering.querySelector("h1").textContent = sure ? newest : behind;
   }
+}
+
+// A browser has six connections to a site, so only the window that gets the lock holds one open.
+// The others just pause, as do all where there are no locks.
+async function awaitRound(next) {
+  let poll = null;
+  const ask = () => fetch(`/api/v1/rounds/${next}.bin?wait=25`, {
+    method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(patience),
+  });
+  await navigator.locks?.request("poll", { ifAvailable: true }, (lock) => (poll = lock && ask())).catch(() => {});
+  if (!(await poll)?.ok) await sleep((poll ? 2000 : 6000) + 3000 * Math.random());
 }
 
 async function follow() {
   for (;;) {
     const silence = setTimeout(vouch, patience, false); // a slow page is not given up
     try {
-      const next = (pending ?? live()).dataset.next;
-      const poll = await fetch(`/api/v1/rounds/${next}.bin?wait=25`, {
-        method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(patience),
-      });
-      if (!poll.ok) await sleep(2000 + 3000 * Math.random());
+      await awaitRound((pending ?? live()).dataset.next);
       const page = await fetch(location.pathname + location.search, { cache: "no-cache" });
       const fresh = page.ok && new DOMParser().parseFromString(await page.text(), "text/html").getElementById("live");
       pending = fresh || pending;
-      vouch(fresh); // only for a whole page, and not one that a proxy has made up
+      vouch(fresh?.dataset.newest); // only for a whole page, and not one that a proxy has made up
       show();
     } catch {
       vouch(false);
