@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 )
 
@@ -101,6 +102,11 @@ func TestAReaderFollowsServersThatMoveAsAnOutageEnds(t *testing.T) {
 
 func TestAReaderFollowsServersThatMoveQuicklyOnceAnOutageIsOver(t *testing.T) {
 	moveAfterOutage(t, 120, 126, 132, 138, 144, 150, 156)
+}
+
+func TestAReaderFollowsServersThatAllMoveAsAnOutageEnds(t *testing.T) {
+	knownbug.Mark(t, "lost-movers")
+	moveAfterOutage(t, 31, 32, 33, 34, 35, 36, 37)
 }
 
 // moveAfterOutage has all seven down for 30 s. Each moves at the second that is given for it.

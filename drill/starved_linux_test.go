@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
@@ -29,7 +30,7 @@ func TestOverload(t *testing.T) {
 				t.Fatal(err)
 			}
 			w := must.Get(workload.Load(filepath.Join("workloads", test.folder, name+".json")))
-			playWith(t, name, w, []string{server, server}, func(t *testing.T, d outcome) { heldToLimits(t, d); comesBack(t, d) })
+			playWith(t, name, w, []string{server, server}, func(t *testing.T, d outcome) { heldToLimits(t, d); comesBack(t, d); publishesWhenSqueezed(t, d) })
 		})
 	}
 }
@@ -53,6 +54,23 @@ func comesBack(t *testing.T, d outcome) {
 			return r.Status == history.Published && r.Deadline >= x.Start.T+from && r.T <= x.Start.T+to
 		}) {
 			t.Fatalf("no round was filled and published between %.0f s and %.0f s of the run", from, to)
+		}
+	}
+}
+
+// publishesWhenSqueezed requires that servers which have half of the CPU that they need publish some of that time's rounds.
+func publishesWhenSqueezed(t *testing.T, d outcome) {
+	for i, limits := range d.workload.CPU {
+		on, off := d.workload.CPUSpan(i)
+		if 0.5 <= limits.Servers && limits.Servers < 1 && !slices.ContainsFunc(d.history.Rounds, func(r history.Event) bool {
+			at := r.Deadline - d.history.Start.T
+			return r.Status == history.Published && on.Seconds() < at && at < off.Seconds()
+		}) {
+			t.Run("squeezed", func(t *testing.T) {
+				t.Logf("no round that was due between %v and %v was published", on, off)
+				knownbug.MarkShown(t, "short-of-cpu")
+				t.Fail()
+			})
 		}
 	}
 }

@@ -1,5 +1,7 @@
 # Two tests failed once at `vote void`, and the error hid its cause
 
+This bug is **closed as not repeated**. With no known cause it can have no marked test, so it is not among the known issues.
+
 The cause of that one run was **not established**. One way to fail just so is mended. The failure has not been seen again.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # Odd posts and many idle readers together take the web just over its budget
 
-This bug is mended for 1,000 connections, and open for 2,000.
+This bug is mended for 1,000 connections. A full port of 2,000 [has a budget of its own](bug-385-web-budget.md).
 
 ## How it showed
 
@@ -29,4 +29,4 @@ A `.bin` takes twice as many of the port's writes. All readers of rounds togethe
 
 ## Test
 
-`TestManyUnreadRepliesOfControlCharactersKeepTheWebInItsBudget` has lost its mark. `TestAPortFullOfUnreadRepliesKeepsTheWebInItsBudget` is marked `web-memory`.
+`TestManyUnreadRepliesOfControlCharactersKeepTheWebInItsBudget` has lost its mark. `TestAPortFullOfUnreadRepliesKeepsTheWebInItsBudget` was marked `web-memory`.

@@ -1,7 +1,8 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is not mended yet.
 //
 // Package testing cannot take a failure back. So a marked test runs in a second process, and the
-// first reports the outcome. Each bug's name must be under "Known issues" in the README.
+// first reports the outcome. Each bug's name must be under "Known issues" in the README,
+// or under "Limits" if it has no fix.
 package knownbug
 
 import (

@@ -40,7 +40,7 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
-// Each line under "Known issues" ends with the bug's name, in backquotes and round brackets.
+// Each line under "Known issues" ends with the bug's name, in backquotes and round brackets. One under "Limits" may.
 func TestTheReadmeListsExactlyTheMarkedBugs(t *testing.T) {
 	const root = "../../.."
 	marked := map[string]string{}
@@ -65,23 +65,26 @@ func TestTheReadmeListsExactlyTheMarkedBugs(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, found := strings.Cut(string(readme), "\n## Known issues\n")
-	if !found {
-		t.Fatal(`the README has no "Known issues"`)
-	}
-	section, _, _ = strings.Cut(section, "\n## ")
 	name := regexp.MustCompile("\\(`([a-z0-9-]+)`\\)$")
-	for line := range strings.SplitSeq(section, "\n") {
-		if !strings.HasPrefix(line, "- ") {
-			continue
+	for _, heading := range []string{"Known issues", "Limits"} {
+		_, section, found := strings.Cut(string(readme), "\n## "+heading+"\n")
+		if !found {
+			t.Fatalf("the README has no %q", heading)
 		}
-		if match := name.FindStringSubmatch(line); match == nil || marked[match[1]] == "" {
-			t.Errorf("no marked test is named by this known issue: %s", line)
-		} else {
-			delete(marked, match[1])
+		section, _, _ = strings.Cut(section, "\n## ")
+		for line := range strings.SplitSeq(section, "\n") {
+			match := name.FindStringSubmatch(line)
+			if match == nil && (heading == "Limits" || !strings.HasPrefix(line, "- ")) {
+				continue
+			}
+			if match == nil || marked[match[1]] == "" {
+				t.Errorf("no marked test is named by this line under %q: %s", heading, line)
+			} else {
+				delete(marked, match[1])
+			}
 		}
 	}
 	for bug, path := range marked {
-		t.Errorf("%s marks %s, which is not among the README's known issues", path, bug)
+		t.Errorf("%s marks %s, which is not among the README's known issues or limits", path, bug)
 	}
 }
