@@ -104,11 +104,11 @@ func (w *watcher) read(ctx context.Context, server int) {
 	var lastKeys [federation.Size][]byte
 	reader := bulletin.NewReader(w.Federation, w.Federation.Server(server).URL)
 	// The reader stays with the seat, wherever its holder is.
-	reader.Transport = rewritingTransport(func(req *http.Request) {
+	reader.Transport = rewritingTransport{w.Transport, func(req *http.Request) {
 		if at, err := url.Parse(reader.Federation().Server(server).URL); err == nil {
 			req.URL.Host = at.Host
 		}
-	})
+	}}
 	for round, err := range reader.Follow(ctx, 0) {
 		if err != nil {
 			if ctx.Err() == nil {
@@ -138,21 +138,21 @@ func (w *watcher) read(ctx context.Context, server int) {
 func (w *watcher) question(ctx context.Context, server int) {
 	for wait.Sleep(ctx, 100*time.Millisecond) {
 		asked := history.Now()
-		if round, err := newestRound(ctx, w.Federation.Server(server).URL); err == nil {
+		if round, err := w.newestRound(ctx, w.Federation.Server(server).URL); err == nil {
 			w.recorder.Measure(history.Measurement{Answer: &history.Answer{Server: server, Asked: asked, Round: round}})
 		}
 	}
 }
 
 // newestRound reads the size of a server's checkpoint. That costs little, however large rounds are.
-func newestRound(ctx context.Context, site string) (uint64, error) {
+func (w *watcher) newestRound(ctx context.Context, site string) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, site+"/checkpoint", nil)
 	if err != nil {
 		return 0, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := w.Transport.RoundTrip(request)
 	if err != nil {
 		return 0, err
 	}
@@ -168,12 +168,15 @@ func newestRound(ctx context.Context, site string) (uint64, error) {
 }
 
 // A rewritingTransport changes each request before it is sent.
-type rewritingTransport func(*http.Request)
+type rewritingTransport struct {
+	next    http.RoundTripper
+	rewrite func(*http.Request)
+}
 
 func (d rewritingTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	req = req.Clone(req.Context())
-	d(req)
-	return http.DefaultTransport.RoundTrip(req)
+	d.rewrite(req)
+	return d.next.RoundTrip(req)
 }
 
 func roundEvent(fed *federation.Federation, r *record.Round, terms record.Terms) history.Event {

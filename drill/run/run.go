@@ -10,11 +10,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
 
+	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
@@ -51,6 +53,8 @@ type Run struct {
 	Workload   *workload.Workload
 	Plan       *workload.Plan
 	Federation *federation.Federation
+	// Transport carries the readers' requests.
+	Transport http.RoundTripper
 
 	newsroom ed25519.PrivateKey
 }
@@ -96,7 +100,7 @@ func writeJSON(path string, v any) error {
 
 // Open reads a prepared folder.
 func Open(dir string) (*Run, error) {
-	r := &Run{Dir: dir}
+	r := &Run{Dir: dir, Transport: http.DefaultTransport}
 	setup, err := os.ReadFile(filepath.Join(dir, setupFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no run: make one with `lanternwall-drill prepare`, and copy it here", dir)
@@ -123,6 +127,13 @@ func Open(dir string) (*Run, error) {
 
 // Home returns the home folder of server n.
 func (r *Run) Home(n int) string { return localnet.Home(r.Dir, n) }
+
+// Reader returns a reader of the bulletin, from any server.
+func (r *Run) Reader() *bulletin.Reader {
+	reader := bulletin.NewReader(r.Federation)
+	reader.Transport = r.Transport
+	return reader
+}
 
 // Invite returns the invitation of the client with the given index.
 func (r *Run) Invite(index int) *federation.Invitation {

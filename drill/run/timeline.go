@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -39,7 +38,7 @@ type Timeline struct {
 func (r *Run) Timeline(ctx context.Context) *Timeline {
 	t := r.newTimeline()
 	go func() {
-		for round, err := range bulletin.NewReader(r.Federation).Follow(ctx, 0) {
+		for round, err := range r.Reader().Follow(ctx, 0) {
 			if err == nil {
 				t.observe(round)
 			}

@@ -28,6 +28,8 @@ type Config struct {
 	// The rest are hooks at the server's boundary, with which a test or a drill records
 	// or alters what crosses it. Load sets each hook to change nothing.
 	Now        func() time.Time
+	Listen     func(network, address string) (net.Listener, error)
+	Dial       wire.DialFunc // to other servers; nil is TCP
 	WrapPeer   func(peer int, conn wire.Conn) wire.Conn
 	WrapOrder  func(peer int, conn net.Conn) net.Conn
 	WrapClient func(key ed25519.PublicKey, conn wire.Conn) wire.Conn
@@ -43,6 +45,7 @@ func Load(dir string) (Config, error) {
 		Logger:     slog.Default(),
 		Restart:    func() error { return errors.ErrUnsupported },
 		Now:        time.Now,
+		Listen:     net.Listen,
 		WrapPeer:   func(_ int, conn wire.Conn) wire.Conn { return conn },
 		WrapClient: func(_ ed25519.PublicKey, conn wire.Conn) wire.Conn { return conn },
 		WrapWeb:    func(h http.Handler) http.Handler { return h },

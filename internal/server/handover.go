@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/clientport"
 	"github.com/lanternwall/lanternwall/internal/server/replica"
+	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 // pollAfterStall is how long a server is stalled before it asks whether the others have
@@ -26,6 +27,7 @@ type handover struct {
 	archive   *archive.Archive
 	snapshots *eraSnapshots
 	notifier  *clientport.Notifier // says whether the server is stalled
+	dial      wire.DialFunc
 	endEra    context.CancelCauseFunc
 }
 
@@ -65,7 +67,7 @@ func (h *handover) signSuccession(ctx context.Context) {
 func (h *handover) watchForSuccessor(ctx context.Context) {
 	var mu sync.Mutex
 	lastServing := time.Now()
-	pollForSuccessor(ctx, h.endEra, h.directory.Federation, eraPollInterval, func() bool {
+	pollForSuccessor(ctx, h.dial, h.endEra, h.directory.Federation, eraPollInterval, func() bool {
 		mu.Lock()
 		defer mu.Unlock()
 		if !h.notifier.Stalled() {

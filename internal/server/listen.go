@@ -17,7 +17,7 @@ type port struct {
 }
 
 // listen opens all of the ports, or none.
-func listen(ports ...port) (closeAll func(), err error) {
+func listen(openPort func(network, address string) (net.Listener, error), ports ...port) (closeAll func(), err error) {
 	var open []net.Listener
 	closeAll = func() {
 		for _, l := range open {
@@ -25,7 +25,7 @@ func listen(ports ...port) (closeAll func(), err error) {
 		}
 	}
 	for _, p := range ports {
-		if *p.listener, err = net.Listen("tcp", p.address); err != nil {
+		if *p.listener, err = openPort("tcp", p.address); err != nil {
 			closeAll()
 			advice := "stop what is using it"
 			if errors.Is(err, os.ErrPermission) {

@@ -8,7 +8,7 @@ import (
 
 func TestAnAddressOfAnotherMachineIsNotCalledBusy(t *testing.T) {
 	var l net.Listener
-	closeAll, err := listen(port{"web", "192.0.2.1:7404", &l})
+	closeAll, err := listen(net.Listen, port{"web", "192.0.2.1:7404", &l})
 	if err == nil {
 		closeAll()
 		t.Skip("this machine may listen at any address")

@@ -33,7 +33,7 @@ func successor(ctx context.Context) *federation.Federation {
 // pollForSuccessor asks each server of the known era for a later era, at each interval at
 // which due returns true, until ctx ends. It passes a later era to endEra.
 func pollForSuccessor(
-	ctx context.Context, endEra context.CancelCauseFunc,
+	ctx context.Context, dial wire.DialFunc, endEra context.CancelCauseFunc,
 	known func() *federation.Federation, interval time.Duration, due func() bool,
 ) {
 	var polling sync.WaitGroup
@@ -45,7 +45,7 @@ func pollForSuccessor(
 					continue
 				}
 				call, cancel := context.WithTimeout(ctx, eraPollTimeout)
-				next, err := wire.FetchEra(call, nil, fed.Server(n).ClientAddress, fed)
+				next, err := wire.FetchEra(call, dial, fed.Server(n).ClientAddress, fed)
 				cancel()
 				if err == nil {
 					endEra(eraEnded{next})

@@ -41,7 +41,7 @@ func TestWhoeverSendsAFalseFileIsLeftAloneForAWhile(t *testing.T) {
 		known.Servers[i].ClientAddress = "127.0.0.1:1"
 	}
 	began := time.Now()
-	pollForSuccessor(ctx, end, func() *federation.Federation { return &known }, time.Millisecond, func() bool {
+	pollForSuccessor(ctx, nil, end, func() *federation.Federation { return &known }, time.Millisecond, func() bool {
 		if asked[0].Load() > 0 && asked[1].Load() >= 20 {
 			end(nil)
 		}

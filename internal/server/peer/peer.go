@@ -49,6 +49,8 @@ type Config struct {
 	Keys  [federation.Size]ed25519.PublicKey
 	// Locate returns where to dial a peer now.
 	Locate func(peer int) string
+	// Dial, if set, takes the place of TCP.
+	Dial wire.DialFunc
 	// MaxRequest is the size of the largest request or pushed message.
 	MaxRequest int
 	// MaxConnAge is how long a connection is kept for further calls. The connection is closed within
@@ -131,6 +133,9 @@ type callConn struct {
 
 // New returns links that are not yet running.
 func New(config Config) (*Links, error) {
+	if config.Dial == nil {
+		config.Dial = (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext
+	}
 	l := &Links{config: config, pulseInterval: pulseInterval, maxSilence: maxSilence}
 	for i := range l.peers {
 		// An honest peer dials the log five times a second at most, and sends it 2,048 frames. One that
@@ -263,7 +268,7 @@ func (l *Links) dial(ctx context.Context, to int, protocol wire.Protocol, patien
 		<-diallingLog
 	}
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		raw, err := (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext(ctx, network, address)
+		raw, err := l.config.Dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
