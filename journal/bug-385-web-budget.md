@@ -16,6 +16,8 @@ The three tests of hostile texts now use a mirror, which has the same site. They
 | 1,000 | 77 and 78 MB | 100 MB |
 | 2,000, which fills the port | 138 and 141 MB | 200 MB |
 
+With `GOMAXPROCS=32`, one run gave 84 and 139 MB.
+
 The budget is now 100 MB for each 1,000 connections, and the test has lost its mark. **No memory was saved.** The smallest machine in the operators' guide has 4 GB, for a peak of 0.9 GB.
 A mirror's collector starts from 100%, and a server's from 150%. Both fall to about 20% in such a flood. A running server was not measured.
 

@@ -157,13 +157,15 @@ func TestHTTPSServesReadersAndKeepsNothingOfThem(t *testing.T) {
 	if j := c.trusting(a, "join", "--home", "source", invitation); j.Wait() != nil {
 		t.Fatal(j.printed())
 	}
+	// Its client starts first, because it must hear from three servers before it takes part.
+	c.await(c.trusting(a, "client", "--home", "source", "--websocket"), "http://")
+	c.await(c.jobs[1], "participants=1")
 	for _, n := range seven[1:] {
 		settings := c.path(home(n) + "/server.toml")
 		must.Get(0, os.WriteFile(settings, []byte(strings.Replace(string(must.Get(os.ReadFile(settings))), c.addresses.Of(n, localnet.Web), c.addresses.Of(n, localnet.Spare), 1)), 0o600))
 		c.stop(c.jobs[n], syscall.SIGINT)
 		c.jobs[n] = c.start("lanternwall", "server", "--home", home(n))
 	}
-	c.await(c.trusting(a, "client", "--home", "source", "--websocket"), "http://")
 	c.run(true, "(?i)published", "post", "--home", "source", "--crowd", "0", "--no-wait", "Over HTTPS.")
 	c.until("the post", func() bool { page, _ := a.get(url); return strings.Contains(page, "Over HTTPS.") })
 
