@@ -1,7 +1,7 @@
 # A check of the tests that changed after cd2b45a
 
-A model that wrote none of these changes read every test that was changed or deleted between cd2b45a and e383c6d6. The verdicts are model-labelled, and come from reading unless a run is named.
-Two tests were weaker without need, and are strict again. Six kinds of change are weaker because the product has changed. Tests that only gained cases, or only follow a new name, are not listed.
+A model that wrote none of these changes read every test that was changed or deleted between cd2b45a and 69553db4. The verdicts are model-labelled, and come from reading unless a run is named.
+Two tests were weaker without need, and are strict again. Others are weaker because a rule or a budget has changed. Tests that only gained cases, or only follow a new name, are not listed.
 
 ## Weaker without need, and restored
 
@@ -20,6 +20,9 @@ Two tests were weaker without need, and are strict again. Six kinds of change ar
 | CI's race step has the simulation's random schedules, and not its scripts | A race that only a script reaches is no longer looked for. The scheduler runs one task at a time, so only goroutines inside a task could have one. `.ci/run race` alone now leaves out the client: that is in `virtual_races`. | The server's tests have voiding and both kinds of table, with real goroutines. |
 | `TestDemoFromPostToMirror` | An altered round may now be called `cannot be checked`. Its hostile text goes past `post`. | The command must still fail, and say not to rely on the round. |
 | `FuzzParseInvitation`, `FuzzPlain` | They allow text round an invitation, and direction marks in right-to-left text. | Those are the new rules. |
+| `TestAPortFullOfUnreadRepliesKeepsTheWebInItsBudget` | Its limit went from 100 MB to 200 MB, and it lost its mark. It takes 141 MB, so it would still fail the old limit. The three tests of hostile texts now measure a mirror, and no server. | Nothing. [The budget was raised](bug-385-web-budget.md), and the threat model says so. They do now check that posts are served. |
+| `TestASiteThatIsNotUpToDateCallsNothingNewestOrMissing` | The front page and search may answer in doubt. | They then have a notice, and call nothing the newest. The API and the feed still answer 503. |
+| `TestTheReadmeListsExactlyTheMarkedBugs` | A mark may now be named under the limits. | Each mark still needs its line. |
 
 ## As strict, or stricter
 
