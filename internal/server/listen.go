@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"syscall"
 
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 )
@@ -16,7 +17,7 @@ type port struct {
 }
 
 // listen opens all of the ports, or none.
-func listen(ports ...port) (closeAll func(), err error) {
+func listen(openPort func(network, address string) (net.Listener, error), ports ...port) (closeAll func(), err error) {
 	var open []net.Listener
 	closeAll = func() {
 		for _, l := range open {
@@ -24,11 +25,13 @@ func listen(ports ...port) (closeAll func(), err error) {
 		}
 	}
 	for _, p := range ports {
-		if *p.listener, err = net.Listen("tcp", p.address); err != nil {
+		if *p.listener, err = openPort("tcp", p.address); err != nil {
 			closeAll()
 			advice := "stop what is using it"
 			if errors.Is(err, os.ErrPermission) {
 				advice = "start the server with its systemd unit, which may use ports below 1024"
+			} else if _, unknown := errors.AsType[*net.DNSError](err); unknown || errors.Is(err, syscall.EADDRNOTAVAIL) {
+				advice = "give this machine that address"
 			}
 			return nil, fmt.Errorf("cannot open the %s port (%w): %s, or choose another in %s",
 				p.name, err, advice, homedir.SettingsFile)
