@@ -34,7 +34,7 @@ Limits with a star are counted from the instructions, at four vector operations 
 | a product of two elements | 24 | about 45 in one chain | 13 | 20 | 48 |
 | one client in one sheet | 1,460 of factors, and 3,700 of the sheet | 1,840 / 5,520 with Karatsuba | 530 / 1,600 | 640 / 2,150 | 14,600 |
 
-The last row is a 256th of a call for 256 clients. In billions of multiply-adds a second its limits are 880 and 295, and it reaches 740 and 220. A flood's 64 sheets are 30 MB, so with GFNI
+The last row is a 256th of a call for 256 clients, from the best of nine runs. In billions of multiply-adds a second its limits are 880 and 295, and it reaches 740 and 220. A flood's 64 sheets are 30 MB, so with GFNI
 each core moves 6 GB a second from and to memory. The short kernels are far from their limits because a call, and erasing the registers, take about 8 ns.
 
 Skylake has one shuffle a cycle and one AES round, so expect half of each AVX2 speed. That is about 400 µs in a flood of 64 sheets, just at the target.
