@@ -49,6 +49,9 @@ The machine was shared. The steps are timed on 2,048 clients, and what is done o
 A check's row leaves out sketching and hashing the peers' product shares. Peeling 64 sheets adds 1.3 µs a post. A client makes its claim in 6.1 / 7.5 µs.
 `TestAFloodOfFiftyThousandIsPublished` plays all seven servers and checks every post. It took 18 s on three cores.
 
+None of this was timed on an idle machine. Three later runs, with the same cores badly overloaded, were much worse. One sheet took 9.9 to 17 µs with GFNI and 14 to 57 with AVX2.
+The flood took 97 to 399 and 291 to 494. Those are times on the clock, and the worst of them miss the targets.
+
 One sheet is about three times its roofline. The rest is 30 key schedules of AES, the library's wrapping of SHA-256, and calls on short lists. We stopped there, since a client's signature and packet cost far more.
 A flood is about twice its roofline, and half of it or more is the products' inner loop.
 
@@ -98,9 +101,9 @@ The rival is simpler, and as good or better in a flood: it has no slices to reve
 
 `go test ./internal/factored/table -run HowOften -v -trials 10000`
 
-| posts | 1,500 | 1,650 | 1,750 | 1,800 | 1,900 |
-| --- | ---: | ---: | ---: | ---: | ---: |
-| sheets that failed, of 10,000 | 0 | 0 | 267 | 7,629 | 10,000 |
+| posts | 1,500 | 1,600 | 1,650 | 1,700 | 1,750 | 1,800 | 1,900 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| sheets that failed, of 10,000 | 0 | 0 | 0 | 0 | 267 | 7,629 | 10,000 |
 
 A first sheet that fails costs only a widening. One of G sheets gets 1,500 posts on average at most, with a deviation of 39, so 1,700 is five deviations away.
 Failures as rare as those cannot be seen in 10,000 trials. By calculation, two of 1,500 posts share all five cells in one sheet of 31 million.
