@@ -11,7 +11,7 @@ The table's width followed the posts of earlier rounds. It halved after quiet ro
 
 ## Fix
 
-[Three rules](../docs/factored-tables.md#room-for-every-member):
+Three rules, which [narrow claims](narrow-claims.md) have since replaced:
 
 1. The terms have room for a post from every member that has a number, and from a fiftieth more. No outcome narrows the table below that.
 2. A round that admits more clients than its table's limit aborts unopened. Only members who enrolled after its terms can cause that.

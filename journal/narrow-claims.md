@@ -65,14 +65,14 @@ The rivals of this section and the next are in `internal/factored/tally/rivals_t
 | **Four planes.** A weight has four bits, so the 16 parts add up to four lists before anything else is done. Shifts, squares and spreading are done 4 times and not 16 | 3.3 / 3.7 | 1.6 / 1.8 | each pass over a client |
 | **Batches of 256** and not 32 | 84 / 245 | 60 / 248 | multiplying a slice in |
 
-Batches of 128 took 69 / 218, and of 1,024 took 61 / 198. Larger ones would leave cores idle: a slice has eight batches of 256.
+Batches of 128 took 69 / 218, and of 1,024 took 61 / 198. With AVX2 the size is lost in the noise. Larger ones would leave cores idle: a slice has eight batches of 256.
 
 The cores share one copy of the G sheets, with a lock for each sheet. Each core holds only a batch's factors, which are 3 MB at G = 64 and 7 MB at 512. A copy for each of 16 cores would be 3.9 GB at 512.
 
 ## What failed, or was not worth it
 
 - **Strassen's method.** The sheets are blocks of one matrix product, so one level saves an eighth of the products. With batches of 256 it took 52 / 213 µs against 42 / 183: adding whole sheets eats the gain.
-  With a whole slice at once it took 41 / 162 against 44 / 221, but then a slice is one batch. It is left out.
+  With a whole slice at once it took 41 / 162 against 44 / 221, but then a slice is one batch, on one core. Runs differed by as much as that gain. It is left out.
 - **Keeping a client's planes between passes.** Not built. It would save under 1 µs a pass, and take 2 KB a client.
 - **A wrong guess: that 50,000 posts take 32 sheets.** That would be 1,562 a sheet, so they take 64. The gauge cannot help a crowd that all posts.
 
