@@ -89,8 +89,9 @@ func TestLiarsCannotHerdClients(t *testing.T) {
 }
 
 // The copies start with posts that a round has just closed on, before its record is out.
+// Their owners close them a round later. While two run, either can keep the other out.
 func TestCopiedFoldersRepeatNoPost(t *testing.T) {
-	scenario{posts: []int{3 * crowd, 0, 0, 0, 0, 0}, faults: []fault{copied(clients(5), 2.9).from(4.01)}}.play(t)
+	scenario{posts: []int{3 * crowd, 0, 0, 0, 0, 0}, faults: []fault{copied(clients(5), 2.9).during(4.01, 5.3)}}.play(t)
 }
 
 // The folders come back with waiting posts that have been published since.
