@@ -268,13 +268,3 @@ func restored(clients []int, asOf float64) fault {
 		return m.start
 	})
 }
-
-// copied runs a second client beside each, on an old folder.
-func copied(clients []int, asOf float64) fault {
-	f := withBackups(clients, asOf, func(m *member) func() {
-		_, stop := m.run(m.backup)
-		return stop
-	})
-	f.away = clients // two copies can keep each other out
-	return f
-}

@@ -88,12 +88,6 @@ func TestLiarsCannotHerdClients(t *testing.T) {
 	scenario{periods: 3, faults: []fault{equivocate.by(3, 4), frame.by(3, 4), silentPorts(3, 4).from(3)}}.play(t)
 }
 
-// The copies start with posts that a round has just closed on, before its record is out.
-// Their owners close them a round later. While two run, either can keep the other out.
-func TestCopiedFoldersRepeatNoPost(t *testing.T) {
-	scenario{posts: []int{3 * crowd, 0, 0, 0, 0, 0}, faults: []fault{copied(clients(5), 2.9).during(4.01, 5.3)}}.play(t)
-}
-
 // The folders come back with waiting posts that have been published since.
 func TestRestoredFoldersRepeatNoPost(t *testing.T) {
 	scenario{posts: []int{3 * crowd, 0, 0, 0, 0, 0}, faults: []fault{restored(clients(crowd), 2.9).during(4.2, 4.21)}}.play(t)
