@@ -283,3 +283,41 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [292](bug-292-erasing-through-a-link.md) | A change of era emptied the folder that a linked log was in |
 | [293](bug-293-stale-vote-called-cast.md) | After a short pause, `vote` said that a vote was cast, and sent none |
 | [296](bug-296-reply-from-a-page-that-left.md) | A browser test failed when its page left before replying |
+| [300](bug-300-start-by-timer.md) | A timer let old disks begin a second bulletin |
+| [301](bug-301-imitated-round.md) | An imitated round can refuse a start |
+| [310](bug-310-needed-lost-vote.md) | A needed server contradicted a vote that it had lost |
+| [315](bug-315-ask-after-the-question.md) | A server that was paused denied a published round |
+| [316](bug-316-admissions-checksum.md) | A damaged `before` file could let a post come out twice |
+| [317](bug-317-kill-after-failed-sync.md) | A kill just after a failed sync left lost bytes in the cache |
+| [318](bug-318-failed-overwrite.md) | A retired server said "overwritten" after the overwriting had failed |
+| [325](bug-325-restored-withholding.md) | A restored server served a post that it had withheld |
+| [326](bug-326-withheld-list-and-feed.md) | A withheld post came back through a broken link, and stayed in feed readers |
+| [327](bug-327-hundred-gaps.md) | "All is well" looked at only 100 gaps |
+| [328](bug-328-whole-overfill.md) | Whole tables: overfilling counts waiting posts, and founders were not told |
+| [335](bug-335-lost-changes.md) | A cancelled post came out after `changes` was deleted |
+| [336](bug-336-time-to-cancel.md) | Closing the tab undid a Cancel, and the post left at once |
+| [337](bug-337-salt.md) | A salt keeps a seized key from proving who sent a post |
+| [338](bug-338-missed-rounds.md) | A post is kept once its client has missed 20 rounds |
+| [339](bug-339-nothing-had-left.md) | Offline, the client said "Connected", and then that the post had left |
+| [340](bug-340-converted-outbox.md) | After an upgrade, a post was blamed on a copy that did not exist |
+| [350](bug-350-timed-drawing.md) | An entry could time the page's drawing |
+| [351](bug-351-tab-closed-while-saving.md) | Closing the tab lost a post without a word |
+| [352](bug-352-marks-on-the-page.md) | The page published invisible marks |
+| [353](bug-353-frozen-page.md) | A page that had been frozen showed a hole without naming it |
+| [354](bug-354-browser-cannot-join.md) | A browser that could not join blamed the connection |
+| [360](bug-360-pasted-lines.md) | A paste at a prompt was cut at its first line |
+| [361](bug-361-invisible-marks.md) | Marks that nobody sees were published |
+| [362](bug-362-text-as-bytes.md) | Searches and passphrases compared bytes |
+| [363](bug-363-proxy-ignored.md) | A proxy setting could be passed over |
+| [364](bug-364-saved-and-pasted-input.md) | Files and invitations were not read as people save and paste them |
+| [365](bug-365-linked-identity.md) | Locking a folder left the key at a link's target |
+| [366](bug-366-retry-after.md) | A reader ignored Retry-After |
+| [380](bug-380-blocked-log.md) | A log that nobody read froze a server |
+| [381](bug-381-settings-errors.md) | Settings that could not work were accepted, or badly explained |
+| [382](bug-382-acme-rate-limit.md) | An authority's refusal was sat out in silence |
+| [383](bug-383-browsers-rules.md) | The site overlooked two rules of browsers |
+| [384](bug-384-front-page-in-a-stall.md) | In a stall the front page was an error |
+| [385](bug-385-web-budget.md) | A full web port had no budget, and its tests had stopped measuring posts |
+| [386](bug-386-unlisted-bugs.md) | Five open bugs were missing from the known issues |
+| [387](bug-387-https-test-race.md) | The test of HTTPS raced the federation's first open round |
+| [400](bug-400-word-and-archive.md) | A waiting server refused the true newest round |
