@@ -61,4 +61,15 @@ Every restart then accepts the sheet again, so no operator could ever void the r
 
 ## Costs
 
-See [the protocol](../docs/factored-tables.md#memory-and-disk) for memory and disk.
+[The protocol](../docs/factored-tables.md#memory-and-disk) has the bounds on memory and disk. In the memory test, with 1,024 posts and a check of every slice, a server took 2.9 MB more than at the verdict.
+The bound there is 4.7 MB, and the peers' slices alone are over 7 MB. Memory was not measured at full size.
+
+The simulation is no slower. These are CPU seconds for 80 schedules of each kind, from seed 401, with both programs running at once. One run each:
+
+| | 18949ba6 | now |
+| --- | ---: | ---: |
+| factored | 55.8 | 51.6 |
+| whole | 31.1 | 30.5 |
+
+An earlier pair, on a busier machine, gave 72.8 and 69.3 for 100 factored schedules, and 19.6 and 22.2 for 50 whole ones.
+Of 3,200 schedules, half of them factored, 554 widened a round and 44 overflowed a sheet. None failed.
