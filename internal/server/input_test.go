@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/server/datadir"
 	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -28,6 +29,7 @@ func idleServer(t *testing.T) (*seatedServer, *federationtest.Federation) {
 	fed := federationtest.New(federationtest.Options{})
 	s := &seatedServer{fed: fed.Federation, self: 1, logger: slog.New(slog.DiscardHandler)}
 	s.Key, s.Now, s.WrapSubmit = fed.Key(1), time.Now, func(submit func([]byte)) func([]byte) { return submit }
+	s.WrapKind = func(kind round.Kind) round.Kind { return kind }
 	s.data = must.Get(datadir.Open(t.TempDir(), s.fed, s.self, s.logger))
 	t.Cleanup(s.data.Close)
 	s.archive = must.Get(archive.Open(s.data.Path(datadir.ArchiveDir), s.fed))
