@@ -5,7 +5,7 @@ Why Lanternwall is as it is, and what failed on the way. For the system as it is
 
 ## The story
 
-Today each of 50,000 clients sends about 20 KB a round, and seven servers publish the posts without learning who sent which. It took five steps.
+Today each of 50,000 clients sends about 2.5 KB a round, and seven servers publish the posts without learning who sent which. It took six steps.
 
 **1. Whole tables.** In the first design every client sent an encrypted table with room for everybody's posts. The servers added the tables up, and
 decrypted only the sum. The hard part was [finding a client who sends noise](defence.md), without exposing anyone else. It worked, but a client sent nearly 300 KB a
@@ -27,6 +27,8 @@ two factors, and [the servers multiply](factored-tables.md#what-a-server-compute
 
 **5. The bugs.** A review then found [48 bugs](#the-bugs), and mending them brought about a hundred more to light. Some could fork the bulletin, or let two servers name a sender.
 One fix [gave the table room for every member](bug-34-overfill.md), which raised the 4.7 KB to about 20 at full size. [Some bugs are still open](../README.md#known-issues).
+
+**6. Narrow claims.** A client now always sends the selectors of one small table, and [the servers widen it](narrow-claims.md) only when it overflows. That took back the 15 KB, and a server's work no longer grows with the square of the crowd.
 
 Nobody outside the project has reviewed any of it. [One file](next.md) says what we would do next.
 
@@ -59,6 +61,11 @@ The result at the top is what held before the review of b1f8cdc. Where a [bug](#
 | [whole-tables.md](whole-tables.md) | The first design's pad, decoder, size and arithmetic | Ring-LWE, and a decoder in two steps. It works, at 283 KB a client and round |
 | [full-links.md](full-links.md) | What to do when whole tables fill the servers' links | Rules that took a round on slow links from 32 s to 1.5 s, and are no cure |
 | [factored-tables.md](factored-tables.md) | Sending only a table's two factors | A sixtieth of the bytes, and two fifths of a server's CPU. It is the default |
+| [narrow-claims.md](narrow-claims.md) | One small table for every crowd, which the servers widen | A claim of 600 bytes, and 9 to 14 µs of arithmetic for each client |
+| [narrow-kernels.md](narrow-kernels.md) | The inner loops of that arithmetic | Paths for GFNI and AVX2, within about a quarter of their rooflines |
+| [narrow-reveals.md](narrow-reveals.md) | How large product shares travel, and when a check begins | They are pulled, in a window. A check runs only when it is needed |
+| [narrow-ledger.md](narrow-ledger.md) | When terms are made, now that a flood can make a round late | When the round two before is final |
+| [upgrading.md](upgrading.md) | How to change the rules without keeping the old ones | The old program ends its era, and the new one begins the next |
 | [sealing.md](sealing.md) | How a client's secrets reach the servers, and are erased | Sealed once in ten rounds, which gives 4.7 KB a round |
 | [uploading.md](uploading.md) | Where a client uploads, and when it tries elsewhere | Once, through an entry. Sending directly and a later cut-off were built, and lost |
 | [outbox.md](outbox.md) | How to queue, retry, cancel and settle a post unseen | Traffic and writes are the same with a post and without. About 3 KB a round come down |
@@ -77,10 +84,13 @@ The result at the top is what held before the review of b1f8cdc. Where a [bug](#
 | [outside.md](outside.md) | Whether the promises hold for someone who did not write the code | Five faults were found and mended. On thin links, censors can still cost a client a round |
 | [baseline.md](baseline.md) | What later versions are measured against | Commit 22d7d86. A client's traffic has since fallen from 381 KB a round to 4.9 |
 
-Five files are not decisions, and nor are [the bugs](#the-bugs):
+These files are not decisions, and nor are [the bugs](#the-bugs):
 
 - [traps.md](traps.md) lists each attack on the obvious build, its test, and how that failed without the defence.
 - [repeated-checks.md](repeated-checks.md) has each run of the check of promises since the review, and what broke.
+- [promises-after-the-start-rule.md](promises-after-the-start-rule.md) has that check for the start rule and narrow claims.
+- [changed-tests.md](changed-tests.md) has a second reader's verdict on each test that changed with those bugs' fixes.
+- [scenarios.md](scenarios.md) maps the protocol's invariants to tests that name no message, and [flaky-tests.md](flaky-tests.md) says why some tests failed by chance.
 - [suspicions.md](suspicions.md) has what the review and the testers only suspected, and what came of each.
 - [cometbft-report.md](cometbft-report.md) is a draft, not yet sent, of what we found in CometBFT, for its maintainers.
 - [next.md](next.md) says what we would do next about replies to a source, longer posts, enrolment that a newsroom cannot link to a client, and attacks that watch who is present.

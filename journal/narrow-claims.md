@@ -107,3 +107,11 @@ The rival is simpler, and as good or better in a flood: it has no slices to reve
 
 A first sheet that fails costs only a widening. One of G sheets gets 1,500 posts on average at most, with a deviation of 39, so 1,700 is five deviations away.
 Failures as rare as those cannot be seen in 10,000 trials. By calculation, two of 1,500 posts share all five cells in one sheet of 31 million.
+
+## The whole system
+
+[`thirty`](../docs/benchmarks.md#with-30000-clients) took a server's CPU from 40.5 s a round to 11.6 s, and the close to the cosignature from 11.7 s to 2.5 s. The worst run of each was 44.1 s and 13.0 s.
+That is the design and the first AVX2 kernels together, before Karatsuba's step. The audit fell from 21 s to 1.4 s, so about 10 s is now the upload path, which this work did not touch.
+
+One idea was not tried. The nine triples take 72 bytes of each claim and 96 of the 168 that the audit opens, and are used only when a server is faulty.
+A server could prove its own product share's sketch to the others in their place, by a proof on shared data. That needs a new protocol, and its own review.

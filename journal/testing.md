@@ -534,6 +534,13 @@ Every other package is taken from `go list`. The step `mutate` and the drills fi
 We also let the server's slow tests go on beside the race step, and took that back. At a load of over 100, the log in `TestHostileLink` made only four blocks in 90 s, and that test failed.
 Tests in real time must not share the machine with that step.
 
+### Dealing tests out to several processes
+
+The server's slow tests took 530 s, of which 302 s were 30 tests that run one at a time. With the four longest packages dealt out to two or four processes each, the whole step took 280 s, on a busier machine.
+The simulation's scripts no longer run under the race detector, which can find nothing in them: 33 s in place of 1,074 s. The server's race tests, 967 s in one process on a busy machine, are dealt out to three.
+
+The drills still take 20 minutes, so CI misses its aim of 25. They used about 20,000 s of CPU, which is 11 minutes of 32 cores. Even the smallest keeps two cores busy, since the log polls every 10 ms. That is the next thing to cut.
+
 ### Failing by chance
 
 CI then failed once on the drill `jam`, with every promise kept: "the jam caught no honest post". Honest clients draw their cells from
