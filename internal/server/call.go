@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/server/peer"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -16,12 +17,20 @@ var errUnexpected = errors.New("unexpected message")
 // Bulk data passes between two servers at bulkRate, counting each message as at least
 // minBulkCost bytes.
 const (
-	bulkRate    = 4 << 20  // bytes a second
-	bulkBurst   = 96 << 20 // more than any message
+	bulkRate    = 4 << 20 // bytes a second
+	bulkBurst   = 64 << 20
 	minBulkCost = 16 << 10
 )
 
 func newBulkLimiter() *rate.Limiter { return rate.NewLimiter(bulkRate, bulkBurst) }
+
+// payBulk waits until a message of size bytes may pass. The largest round is more than one burst.
+func payBulk(ctx context.Context, limiter *rate.Limiter, size int) (err error) {
+	for left := max(size, minBulkCost); left > 0 && err == nil; left -= bulkBurst {
+		err = wait.Tokens(ctx, limiter, min(left, bulkBurst))
+	}
+	return err
+}
 
 // callLog carries a request from this server's log to a peer's log.
 func callLog(ctx context.Context, links *peer.Links, to int, request []byte) ([]byte, error) {
