@@ -181,6 +181,19 @@ func (f *fixture) seen(kind client.Kind) map[client.PostID]uint64 {
 	return rounds
 }
 
+// postsWith returns the posts that have had an event of that kind in a round, in order.
+func (f *fixture) postsWith(kind client.Kind, round uint64) (posts []client.PostID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for post, events := range f.events {
+		if slices.ContainsFunc(events, func(e client.Event) bool { return e.Kind == kind && e.Round == round }) {
+			posts = append(posts, post)
+		}
+	}
+	slices.Sort(posts)
+	return posts
+}
+
 // postUntilStuck starts the clients, each with two posts. It returns the first round with a post.
 func (f *fixture) postUntilStuck() (round uint64) {
 	var running sync.WaitGroup
@@ -289,7 +302,7 @@ func (f *fixture) check(voided uint64, servers ...int) {
 	f.until("every post is published", func() bool { return len(f.seen(client.Published)) == len(f.texts) })
 	count := f.status(4).NextRound + 3 // a second copy would come two rounds after the first
 	rounds := f.read(4, count)
-	if r := rounds[voided]; r.Outcome != record.Voided || r.Count == 0 || r.Unrecovered != r.Count {
+	if r := rounds[voided]; r.Outcome != record.Voided || r.Count != 0 || len(r.Posts) != 0 { // its sheet was never read
 		f.t.Errorf("round %d has the verdict %+v", voided, r.Verdict)
 	}
 	same := func(a, b *record.Round) bool { return slices.Equal(a.Marshal(), b.Marshal()) }
@@ -311,8 +324,9 @@ func (f *fixture) check(voided uint64, servers ...int) {
 			f.t.Errorf("%q is in the rounds %v, and its sender was told of round %d", f.texts[post], in, told)
 		}
 	}
-	if len(f.seen(client.Kept)) < rounds[voided].Count {
-		f.t.Errorf("round %d had %d posts, but only %d were kept", voided, rounds[voided].Count, len(f.seen(client.Kept)))
+	caught := f.postsWith(client.Sent, voided)
+	if kept := f.postsWith(client.Kept, voided); len(caught) == 0 || !slices.Equal(caught, kept) {
+		f.t.Errorf("round %d was sent the posts %v, but %v were kept", voided, caught, kept)
 	}
 	for post, round := range f.seen(client.Kept) {
 		if rounds[round].Outcome != record.Voided {
