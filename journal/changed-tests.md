@@ -44,3 +44,55 @@ Two tests were weaker without need, and are strict again. Others are weaker beca
 | A round's tests that second `Absent` | Stricter. They now run under the rules that a federation has. |
 | `TestASeizedKeyDoesNotProveWhoSentAVoidedPostAgain` | Stricter, and without its mark. |
 | `in_parts` in `.ci/run` | As strict. Every test, fuzz seed and example is in one part, and a failed listing fails the step. |
+
+## Narrow claims
+
+A model that wrote none of these changes read the tests that were changed or deleted between 280cb312 and db0e631f. The verdicts are model-labelled, and come only from reading: nothing was run.
+Of the arithmetic's tests and the ledger's tests of hashes it mostly compared names and failure messages. It did not compare the kernels' tests, the test vectors, or the round's and the simulation's fake servers and disks.
+
+### Weaker, and to be restored
+
+| test | how | what would restore it |
+| --- | --- | --- |
+| The workload `widening` | It was changed after its first run failed. The reason given fits the code: a liar tells a former colluder the truth, and the checker wants that one to name it. But the restarts now come beside a dead server, and not a liar. So no restarted process meets false shares. Only the simulation has that. | Let the liar lie to a former colluder, and play the first workload again. |
+| `TestASlowSubscriberKeepsNoPublishedRoundInMemory` | The reply fell from 2 MB to 0.5 MB, and is read in a minute, so the first round's can end by itself. Twenty pinned replies are 10 MB, under the limit of 20 MiB. The feed is too short to block. | A larger share, and a run that fails without the hang-up. The feed keeps `TestAReplyThatIsNotReadOutlivesItsRoundByOnlyAPeriod`. |
+| `TestPrivacy` | With factored tables it no longer voids a round. The old case cannot occur, but a void after the verdict can. | Void a factored round after its verdict, and one in its widening. |
+| The scenario of copied folders | It was new. It failed, was changed, and was [taken out](scenarios.md) with the cause unknown. | Put it back with a mark, or explain the failure. |
+| `TestTheLargestRoundCanPassBetweenServers` | It is new, and shows less than its name. It pays the limiter, but a real fetch has only 20 s. | Fetch the round through `catchUp`. |
+
+### Weaker, for a reason
+
+| test | how | what covers it |
+| --- | --- | --- |
+| `TestColludersCannotNarrowASenderByOverfilling`, deleted | No test plays that attack to its end now. It needed an overfull round to abort. | `TestAFactoredRoundHasNoAuditedAndNoCount` refuses that verdict. `TestTrapNoProductShareBeforeTheVerdict`, `TestTwoServersCannotBisectTheCrowd` and `TestPostsThatTheWiderSheetsDoNotGiveAreKept` close the other ways. |
+| `TestMemory` in `tally` | It was given a skip where streams allocate, which drops its bound on bytes there too. Its limits are the same. | `TestStreamsAllocateNothing` fails if a fast path would cause the skip. `TestMemoryStaysWithinItsBoundWhateverIsPosted` has no skip. |
+| `BenchmarkWorstRound`, deleted | No test of these measures the peak at full size. | The bound is measured in a small shape. |
+| The simulation's invariant 4 | An unrecovered of 1 excuses any number of missing posts in a factored round. | The record must still equal what the model peels. |
+| `TestAConfirmedRoundIsSignedByServersThatCannotOpenIt` | It turns forced widening off. | `TestLiarsWhoFallSilentHalfwayDoNotStallAWidening`. |
+| `TestRetries` | It skips a jammed factored round, whose post is now kept. | `TestAnUnrecoveredPostGoesAgainOnlyOnItsOwnersWord`, with and without a receipt. |
+| `TestHostileInputCostsNoMoreThanItsBudget` | It stops at the posts that need no herald. | Nothing, for hostile bytes after a true herald. |
+| The ledger's tests of Audited and of voiding | They use whole tables. Factored rounds have no Audited. | `final_test.go`, and the drill of stuck rounds. |
+| Tests of widths, of room for members, of ballots in hashes and of the sum's lengths, deleted | Their rules are gone. | `TestFactoredTermsHaveNoCapacity`, `TestEveryNumberCanBeTakenWithFactoredTables`, `TestHashesLastFromTheCloseToTheEnd`, `TestOnlyTheVerdictsSumIsAdopted`. |
+
+### As strict, or stricter
+
+| test | verdict |
+| --- | --- |
+| The server's tests of factored rounds | Stricter. The traps run for the sheet, a slice and the wider sheets. They use two sheets and one chunk, so copies of selectors and offsets are left to other tests. |
+| `TestPrivacy`'s factored oracle | Stricter. It allows no share of a reveal before five votes, and names those of the widening. |
+| The cut-off tests | As strict. The margin is still a thousandth of a period, and 0.22 is the documented time. The widest table's case went with its rule. |
+| The tests on slow lines | As strict. Every rate and censor is kept. Uploads are smaller, so they are easier to pass. |
+| The drill of stuck rounds | Stricter. Exactly the posts sent to the voided round must be kept, and one at least. It no longer looks at unrecovered, which should be zero. |
+| The drill's checker | Stricter. No overfull factored round is excused. |
+| The simulation's scripts and invariants | Stricter. They add finality, seeds on disk before a vote, and no triple opened twice. The script of a source that is kept out now checks that it is. |
+| The simulation's coverage goals | Stricter. False shares, withheld shares and restarts count for each kind of reveal. Restarts were made likelier in a widening's checks, and no goal was dropped. |
+| `TestOneServerOnAForkedLedgerExposesNoSender` | Stricter. It no longer carries out the attack, but fails on any share from the forked server. |
+| `TestTrapNoProductShareOfTheTextsBeforeTheVerdict` | Stricter, as `TestTrapNoProductShareBeforeTheVerdict`: it covers every reveal. |
+| The two tests of fresh coins and zero shares | Stricter, as `TestTrapEveryStreamIsFreshAndDependsOnEachContribution`. |
+| The tests of peeling | As strict, with the new sheet's numbers. Every byte must now be zero. |
+| `TestTheLastRoundsOfAnEraCanBeConfirmedOrVoided`, `TestTheTextsWaitForThisServersProductShare` | Replaced by `TestTrapAnEraFreezesOnlyWhenItsLastRoundIsFinal` and `TestAHashThatARestartLosesIsSubmittedAgain`. |
+| `TestTrapTheLargestRoundIsTooLarge` | Stricter: 500,000 posts. |
+| `TestUselessRoundsAreReadSlowly`, and the hostile JSON values | As strict. Both follow the larger round. |
+| `.ci/run` | Stricter. It adds the scenarios, a drill, and two narrower paths of the arithmetic. The server's race tests are only dealt out. |
+
+`TestAnOlderProgramsBlocksKeepTheirRules` went earlier, [with its rules](upgrading.md#deleted): an older program's log is erased at the upgrade. `TestAnOldEraSnapshotKeepsAllThatItHad` covers what is carried over.

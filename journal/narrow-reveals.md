@@ -73,3 +73,15 @@ The simulation is no slower. These are CPU seconds for 80 schedules of each kind
 
 An earlier pair, on a busier machine, gave 72.8 and 69.3 for 100 factored schedules, and 19.6 and 22.2 for 50 whole ones.
 Of 3,200 schedules, half of them factored, 554 widened a round and 44 overflowed a sheet. None failed.
+
+## A hostile reading of what was built
+
+A model that wrote none of it read the code at db0e631f, and ran nothing. It found no linked sender, and no false or split record. It found the changes from the reviewed design sound, the points in GF(16) among them.
+It did not read the assembly, the audit, the claim or the ledger's snapshots. These findings are open:
+
+| finding | the fix that it proposes |
+| --- | --- |
+| A server that catches up gives a peer 20 s for all, so a very large round may never arrive. That is `large-catch-up` | Time out on a lack of progress, and end the sender's work when the caller hangs up |
+| Any five-signed brief of a large round raises a reading client's limit, however old it is. A liar can replay one, and have 86 MB set aside | Honour it only for a round that the client has asked for, and for one message |
+| Two liars who take turns to ask for product shares again keep a server's cores busy. An honest pass waits for two makings at most | One rest for all peers together |
+| After a restart, a server lets its operator vote to void until it has accepted the sheet again | Keep that fact on disk |
