@@ -19,7 +19,9 @@ No saved post was lost or doubled, and no round forked. One promise broke: P53, 
 | *flooders* | 6 s | 32 | 0 | P53 |
 | *beyond10* | 10 s | 10,492 | 75 | none |
 | *within30* | 30 s | 9,820 | 10 | none |
-| all 10 | | 37,005 | 197 | |
+| *within10* | 10 s | 5,160 | 20 | none |
+| *word* | 6 s | 1,788 | 25 | none |
+| all 12 | | 43,953 | 242 | |
 
 - P53: a hundred members filled whole tables with well-formed posts. None was excluded, and some honest posts never left.
 - P35 held in *abyss*, with three disks wiped or rolled back. No operator was needed. It broke there at cd2b45a.
@@ -29,7 +31,7 @@ No saved post was lost or doubled, and no round forked. One promise broke: P53, 
 
 ## Not checked
 
-P40, P48, P64, P65, P66, P67, P68, P69, P71, P73. *away* and *beyond30* were not played. *within10* and *word* and *deluge* had not ended when this was written. No commit after 650f651a was checked.
+P40, P48, P64, P65, P66, P67, P68, P69. *away* and *beyond30* were not played. *deluge* published rounds of up to 2,523 posts, but was stopped before it was judged. So **widened rounds have no verdict from this check.** No commit after 650f651a was checked.
 
 ## What changed in the check
 
