@@ -16,7 +16,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// This file follows servers that move (docs/protocol.md, "Moving"). What it
+// This file follows servers that move (docs/protocol/federation.md, "Moving"). What it
 // learns is kept in the folder's state, so it causes no write of its own.
 
 const (
@@ -72,23 +72,32 @@ func (c *Client) applyMove(m *wire.Moved) error {
 }
 
 // dialServer connects to a server at its newest address. At most limit bytes are read from it.
-// For spare, see [wire.DialSpare].
+// For spare, see [wire.ClientPort].
 func (c *Client) dialServer(
 	ctx context.Context, dial wire.DialFunc, key ed25519.PrivateKey, server int, limit int64, spare bool,
 ) (wire.Conn, error) {
-	address, connect := c.address(server), wire.Dial
-	if spare {
-		connect = wire.DialSpare
-	}
-	conn, err := connect(ctx, wire.LimitReads(dial, limit), address, key, c.fed.Server(server).Identity)
+	address, port := c.address(server), wire.ClientPortOf(c.fed, server)
+	port.Next, port.Spare = c.firstUnverified, spare
+	conn, err := port.Dial(ctx, wire.LimitReads(dial, limit), address, key)
 	fetchEra := func() { c.fetchEra(ctx, dial, address) }
 	if errors.Is(err, wire.ErrWrongKey) {
 		fetchEra() // another server may have taken the seat
+	} else if newest := c.newest.Load(); errors.Is(err, wire.ErrExpired) && newest != nil {
+		// The front's server may have an old disk, and must not sign those rounds again.
+		c.fetchEra(ctx, dial, address, new(wire.Head(newest.Head(c.fed))))
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &filteringConn{conn, c, server, address, fetchEra, rate.NewLimiter(rate.Every(c.fed.Period), maxMoves)}, nil
+	return &filteringConn{conn, c, server, address, fetchEra, rate.NewLimiter(rate.Every(c.fed.Pace()), maxMoves)}, nil
+}
+
+// firstUnverified returns the round after the newest that the client knows to be out.
+func (c *Client) firstUnverified() uint64 {
+	if newest := c.newest.Load(); newest != nil {
+		return newest.Record.Number + 1
+	}
+	return c.resumedAt
 }
 
 // A filteringConn handles each Moved and Era message that a server sends, and passes on the rest.
@@ -152,21 +161,25 @@ func (l *moveCheckSchedule) due(round uint64) bool {
 
 // checkForMoves waits for every server's first Status, which comes after the server's Moved
 // messages. Otherwise an entry could keep quiet about moves until it was the client's only way in.
-// Each connection has a new key, so no server learns which client is checking.
-func (n *network) checkForMoves() {
+// Each connection has a new key, so no server learns which client is checking. It leaves out
+// the servers that the checks for drift sample, since those send their moves about once an hour anyway.
+func (n *network) checkForMoves(sampled [federation.Size]bool) {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := n.dial(ctx, network, address)
 		discard := &socket{deliver: func(wire.Message, error) bool { return true }}
 		return &meteredConn{Conn: conn, client: n.Client, socket: discard}, err
 	}
 	for server := 1; server <= federation.Size; server++ {
+		if sampled[server-1] {
+			continue
+		}
 		n.goroutines.Go(func() {
 			ctx, cancel := context.WithTimeout(n.ctx, moveCheckTimeout)
 			defer cancel()
 			_, key, _ := ed25519.GenerateKey(nil) // it never fails
 			if conn, err := n.dialServer(ctx, dial, key, server, maxHandshakeBytes, false); err == nil {
 				context.AfterFunc(ctx, func() { conn.Close() })
-				conn.Receive(wire.MaxControlMessage)
+				conn.Receive(wire.MaxStatus)
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -89,6 +91,33 @@ func TestAnEntryCannotHideAMoveForGood(t *testing.T) {
 		w.until(looks+5, 0.01)
 		if _, _, admitted := w.traffic(looks + 4); !admitted {
 			t.Error("five servers are well, but the entry has switched this client off")
+		}
+	})
+}
+
+// After a check for drift, the check for moves asks only the three other servers. Between them the two checks reach all.
+func TestTheTwoChecksShareOutTheServers(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	const seed, looks = 236, 174 // with this seed, the client checks for moves in this round
+	factored.simulate(t, period, seed, func(w *testFederation) {
+		dialled := func() (servers []int) {
+			w.do(func() {
+				servers = slices.DeleteFunc(slices.Clone(everyone), func(n int) bool {
+					return !slices.ContainsFunc(w.traced, func(s string) bool { return strings.HasSuffix(s, fmt.Sprint("dial ", n)) })
+				})
+			})
+			return servers
+		}
+		w.do(func() { w.rotates = true }) // which is quicker
+		w.run()
+		w.until(looks-2, 0.01)
+		w.do(func() { w.traced = nil })
+		if w.until(looks+2, 0.01); len(dialled()) != 3 {
+			t.Errorf("it asked %v for moves", dialled())
+		}
+		if w.until(305, 0.01); !slices.Equal(dialled(), allBut([]int{w.client.Status().Entry})) {
+			t.Errorf("with the next check for drift, it has asked only %v", dialled())
 		}
 	})
 }

@@ -4,15 +4,18 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 // startNewEra begins a new era with the next record. Every server says so.
-func (w *testFederation) startNewEra() {
+func (w *testFederation) startNewEra() { w.startNewEraWith(w.fed.Period) }
+
+func (w *testFederation) startNewEraWith(period time.Duration) {
 	w.do(func() {
-		change := federation.Change{Period: w.fed.Period, MinCrowd: w.fed.MinCrowd + 1}
+		change := federation.Change{Period: period, MinCrowd: w.fed.MinCrowd + 1}
 		w.fed = w.fed.Succeeded(federation.Succession{Change: change, First: uint64(len(w.log.Rounds))}, nil)
 		w.log.Federation = w.fed
 	})

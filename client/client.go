@@ -28,6 +28,7 @@ import (
 	"errors"
 	"io/fs"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,7 +37,9 @@ import (
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/session"
 	"github.com/lanternwall/lanternwall/internal/client/trace"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 const noProxy = "none"
@@ -55,8 +58,8 @@ type Config struct {
 	// would have shown who posted.
 	//
 	// A reader sees the posts without visiting a site, where a visit could give it away. It is off for
-	// the bytes: in one drill a client was sent 48,712 bytes a round with the posts, and 2,697
-	// without. Turn it on for someone who wants to read, and has the data to spare. See "What a client
+	// the bytes: in one drill a client was sent 48,712 bytes a round with the posts. Without, it is
+	// under 1,000. Turn it on for someone who wants to read, and has the data to spare. See "What a client
 	// receives" in journal/outbox.md.
 	Read bool
 
@@ -67,7 +70,7 @@ type Config struct {
 	// A proxy hides the client's address from the servers, and the servers' from the local network.
 	// Neither that gain nor the delay through Tor was measured. There is none by default, because the
 	// user must run one. Set it if being seen to take part is itself a risk. See
-	// journal/bug-24-source-traces.md.
+	// journal/bugs/bug-24-source-traces.md.
 	Proxy string
 	// WebSocket reaches the servers through their web ports, for networks on which
 	// only port 443 is open. It is as safe: the client's own TLS goes inside.
@@ -113,11 +116,15 @@ type Client struct {
 
 	started        atomic.Bool
 	sent, received atomic.Int64
-	recent         atomic.Pointer[Recent] // nil unless the posts are kept
+	newest         atomic.Pointer[record.Brief] // of the latest record verified since Open, or nil
+	recent         atomic.Pointer[Recent]       // nil unless the posts are kept
 
-	lostOutbox bool // the folder had none at Open
+	lostOutbox bool   // the folder had none at Open
+	resumedAt  uint64 // the first round whose record the folder lacked then
 
-	unsent uint64 // see [session.Queue]; only Run's goroutine uses it
+	// Only Run's goroutine uses these.
+	unsent uint64      // see [session.Queue]
+	keys   folder.Keys // from the folder, until the first session has them
 
 	writeMu sync.Mutex // is held for a write of the outbox file, and taken before mu
 
@@ -138,6 +145,9 @@ type Client struct {
 	built       [2]builtRound // the last rounds built, by round modulo 2
 	graceUntil  time.Time     // see [Status.GraceUntil]
 }
+
+// followsNone stands for the name of a last header that is not known.
+var followsNone = [4]byte{1}
 
 // Open reads a folder made by [Join] or [Create]. It connects to nothing.
 func Open(cfg Config) (*Client, error) {
@@ -162,10 +172,13 @@ func Open(cfg Config) (*Client, error) {
 	c.lostOutbox = errors.Is(err, fs.ErrNotExist)
 	c.state.BegunAnew = c.state.BegunAnew || c.lostOutbox
 	// A folder that does not know its last header follows none. Zeros would let it follow a copy's.
-	c.state.LastHeader = cmp.Or(c.state.LastHeader, [4]byte{1})
+	c.state.LastHeader = cmp.Or(c.state.LastHeader, followsNone)
 	c.state.UseFederation(c.fed) // the owner may have put a new file in the folder
+	c.state.Outbox.UseRules(c.fed)
 	c.state.Outbox.Start(random())
-	c.unsent = c.state.Outbox.Unused()
+	keysFile, _ := cfg.Folder.ReadFile(folder.KeysFile) // failing that, they are fetched
+	c.keys = id.OpenKeys(keysFile)
+	c.unsent, c.resumedAt = c.state.Outbox.Unused(), c.state.Outbox.Resume()
 	proxy := cmp.Or(cfg.Proxy, id.Proxy)
 	proxied := proxy != "" && proxy != noProxy
 	if c.state.Proxied && !proxied && cfg.Proxy == "" {
@@ -227,17 +240,22 @@ func (c *Client) runSession(ctx context.Context, resume uint64, newEra bool) uin
 	ctx, hangUp := context.WithCancel(ctx)
 	hooks := trace.From(ctx)
 	n := &network{Client: c, ctx: ctx, hooks: hooks, incoming: make(chan session.Event)}
-	q := &queue{Client: c, firstUnsettled: resume}
+	q := &queue{Client: c, receipted: hooks.Receipted, firstUnsettled: resume}
 	defer n.goroutines.Wait()
 	defer hangUp()
-	q.sender.Federation, q.sender.Key = c.id.Federation, c.id.Key
-	defer q.sender.Dealer.Erase()
+	q.sender.Federation, q.sender.Key, q.sender.Life = c.id.Federation, c.id.Key, submission.Life(c.fed.Period)
+	defer q.sender.Erase()
 	cfg := session.Config{
 		Federation: c.fed, Enrolment: c.id.Enrolment, Key: c.id.Key, Network: n, Queue: q, Filled: q.filled, Woke: q.woke, Over: q.recall,
 		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: resume, NewEra: newEra, Reads: c.id.Reads,
 		LostOutbox: c.lostOutbox && !newEra, BegunAnew: c.state.BegunAnew && !c.lostOutbox,
-		Lacking: c.lacking(),
+		Lacking: c.lacking(), Receipted: slices.Clone(c.state.Receipted[:]), Settled: c.state.Settled, Fetched: q.keepKeys,
+		Pause: c.pause(), CameLate: c.newest.Load() == nil,
 	}
+	if c.state.LastHeader != followsNone {
+		cfg.LastHeader = c.state.LastHeader
+	}
+	cfg.Keys, c.keys = c.keys, folder.Keys{}
 	rand.Read(cfg.Seed[:])
 	if hooks.Seed != nil {
 		cfg.Seed = *hooks.Seed
@@ -255,8 +273,9 @@ func (c *Client) runSession(ctx context.Context, resume uint64, newEra bool) uin
 		}
 		status, wake := s.Step(now(hooks), e)
 		c.updateStatus(status)
+		c.newest.Store(cmp.Or(status.Newest, c.newest.Load()))
 		if moveChecks.due(status.Round) {
-			n.checkForMoves()
+			n.checkForMoves(status.Sampled)
 		}
 		timer.Reset(time.Until(wake))
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/proxy"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/anyaddress"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
@@ -39,7 +40,7 @@ func dialer(base wire.DialFunc, proxyURL string) (wire.DialFunc, error) {
 
 func tcpDialer(base wire.DialFunc, proxyURL string) (wire.DialFunc, error) {
 	if base == nil {
-		base = new(net.Dialer).DialContext
+		base = anyaddress.Dial
 	}
 	if proxyURL == "" || proxyURL == noProxy {
 		return directDialer(base).DialContext, nil

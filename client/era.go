@@ -8,15 +8,15 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// This file follows the federation as its servers and rules change (docs/protocol.md,
+// This file follows the federation as its servers and rules change (docs/protocol/federation.md,
 // "Eras"). A session lasts for one era, so c.fed changes only between two sessions.
 
 var errOtherEra = errors.New("the server is of another era")
 
 // fetchEra asks whoever is at an address for proof of a later era, and keeps that era for
 // [Client.enterEra].
-func (c *Client) fetchEra(ctx context.Context, dial wire.DialFunc, address string) {
-	next, err := wire.FetchEra(ctx, dial, address, c.fed)
+func (c *Client) fetchEra(ctx context.Context, dial wire.DialFunc, address string, first ...wire.Message) {
+	next, err := wire.FetchEra(ctx, dial, address, c.fed, first...)
 	if err != nil {
 		return
 	}
@@ -43,6 +43,7 @@ func (c *Client) enterEra() (entered bool) {
 		return false
 	}
 	c.state.UseFederation(next)
+	c.state.Outbox.UseRules(next)
 	c.fed, c.nextEra = next, nil
 	c.mu.Unlock()
 	// If either write fails, the next run learns of the era again.

@@ -35,7 +35,7 @@ func TestHostileEntriesWasteFewBytes(t *testing.T) {
 	old := update.NewSource(log.Federation.Federation, log.Add(first), false).Message(nil, wire.Posts)
 	for name, flood := range map[string]serverBehaviour{
 		"plain rounds":        {floods: old, hangsUpAfter: 15 << 20},
-		"stray receipts":      {floods: &wire.Receipt{Bytes: make([]byte, 1<<20)}, hangsUpAfter: 100 << 20},
+		"stray receipts":      {floods: &wire.Attendance{Proof: make([]byte, 1<<20)}, hangsUpAfter: 100 << 20},
 		"unfinished messages": {floods: &wire.Update{Details: make([]byte, update.Limit(false)-wire.MaxControlMessage)}, hangsUpAfter: 3 << 20},
 	} {
 		simulate(t, period, 1, func(w *testFederation) {

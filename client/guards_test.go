@@ -18,7 +18,7 @@ import (
 )
 
 // With factored tables a round's cut-off comes at this share of its window.
-const cutOff = 0.22
+const cutOff = 0.25
 
 // growCrowdAt makes the crowd 99 before that round, and 100 from then on.
 func (w *testFederation) growCrowdAt(round uint64) {

@@ -351,7 +351,7 @@ func (c *Client) enrolAt(ctx context.Context, server int) enrolResult {
 	defer patience.Stop()
 	for asked := false; err == nil; {
 		var m wire.Message
-		m, err = conn.Receive(wire.MaxControlMessage)
+		m, err = conn.Receive(wire.MaxStatus)
 		switch m := m.(type) {
 		case *wire.Refusal:
 			return enrolResult{err: session.Refusals[m.Reason]}

@@ -22,11 +22,14 @@ import (
 func TestTrapTheLargestRoundIsTooLarge(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	const posts = record.MaxPosts
+	posts := record.MaxPosts
+	if testing.Short() {
+		posts = record.MaxUnprovenPosts + 1 // which takes the same way, for the race detector
+	}
 	var log *recordtest.Log
 	for _, s := range []testConfig{factored, reading} {
 		s.simulate(t, period, 1, func(w *testFederation) {
-			w.set(serverBehaviour{noReceipt: true}, everyone...) // so that it needs the digests
+			w.set(serverBehaviour{noReceipt: true, deniesAttendance: true}, everyone...) // so that it needs the digests
 			w.run()
 			w.post("one of many")
 			w.until(2, 0.9)

@@ -237,6 +237,12 @@ func TestTracesAreTheSameWithAndWithoutPosts(t *testing.T) {
 			w.set(serverBehaviour{}, everyone...)
 		},
 		"no receipts": func(w *testFederation) { w.set(serverBehaviour{noReceipt: true}, everyone...) },
+		"attendance": func(w *testFederation) {
+			w.addOtherPosts(200)
+			w.set(serverBehaviour{withhold: true}, everyone...)
+			w.until(5, 0)
+			w.set(serverBehaviour{noReceipt: true}, everyone...)
+		},
 		"digests withheld": func(w *testFederation) {
 			w.set(serverBehaviour{noReceipt: true, sendsNoDetails: true}, everyone...)
 			w.until(5, 0.7)
@@ -289,10 +295,15 @@ func (s testConfig) compareTraces(t *testing.T, trouble func(*testFederation)) {
 			w.do(func() { traces = append(traces, slices.Sorted(slices.Values(w.traced))) })
 		})
 	}
+	wantSameTraces(t, traces)
+}
+
+func wantSameTraces(t *testing.T, traces [][]string) {
+	t.Helper()
 	for _, other := range traces[1:] {
 		for i := range max(len(other), len(traces[0])) {
 			if i >= len(other) || i >= len(traces[0]) || other[i] != traces[0][i] {
-				t.Fatalf("the traces part at step %d:\n%.300q\n%.300q", i, traces[0][i:], other[i:])
+				t.Fatalf("the traces part at step %d:\n%.300q\n%.300q", i, fmt.Sprint(traces[0][i:]), fmt.Sprint(other[i:]))
 			}
 		}
 	}

@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/client/session"
 	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
@@ -14,7 +16,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// This file and save.go are all the code that sees the queue (docs/protocol.md, "The outbox").
+// This file and save.go are all the code that sees the queue (docs/protocol/client.md, "The outbox").
 // The session learns nothing about posts from any function here, which is why the
 // client's traffic cannot depend on a post.
 
@@ -36,7 +38,11 @@ var (
 //   - The post waits while fewer than a hundred members took part two rounds
 //     before. That is only a forecast, and false members can inflate it.
 //   - It waits for 10 to 120 rounds, counted from the first that the client takes part
-//     in. A post that appears just after a client connects points to that client.
+//     in. A post that appears just after a client connects points to that client. The
+//     wait outlasts a restart, and begins afresh after 20 missed rounds in a row.
+//
+// With factored tables the wait is an hour at most, or one round if that is longer. If such
+// rounds last over half an hour, the crowd that counts is that of the round just before.
 type Guards = outbox.Guards
 
 // A Level is the smallest crowd in which a post may go.
@@ -184,7 +190,7 @@ func (c *Client) Waiting() (queue []Waiting) {
 func (c *Client) Leaving() PostID {
 	c.mu.Lock()
 	box, round, cutOff := c.state.Outbox, c.buildRound, c.buildCutOff
-	inGrace := cutOff.Before(c.graceUntil)
+	inGrace := c.graceCovers(cutOff)
 	c.mu.Unlock()
 	now := time.Now()
 	if now.Before(cutOff) || cutOff.IsZero() || round < box.Unused() {
@@ -198,8 +204,24 @@ func (c *Client) Leaving() PostID {
 func (c *Client) beginGrace() {
 	if c.autosaves {
 		c.state.Outbox.MarkFound()
-		c.graceUntil = time.Now().Add(2 * c.fed.Period)
+		c.graceUntil = time.Now().Add(cmp.Or(c.pause(), 2*c.fed.Period))
 	}
+}
+
+// pause returns for how long the client keeps off the network, to give that time. It is zero unless rounds are long.
+func (c *Client) pause() time.Duration {
+	if c.autosaves && c.fed.Long() {
+		return c.fed.Pace() / 3
+	}
+	return 0
+}
+
+// graceCovers reports whether the posts that were found stay out of the round with that cut-off. The caller holds mu.
+func (c *Client) graceCovers(cutOff time.Time) bool {
+	if c.pause() > 0 { // only a client that started in an era of short rounds builds so soon
+		return time.Now().Before(c.graceUntil)
+	}
+	return cutOff.Before(c.graceUntil)
 }
 
 func random() uint64 {
@@ -216,11 +238,13 @@ type builtRound struct {
 	recalled bool
 }
 
-// A queue is the client's [session.Queue]. Only Run's goroutine uses it.
+// A queue is the client's [session.Queue]. Only Run's goroutine calls it. Whatever copies posts
+// runs on a stack that is overwritten afterwards.
 type queue struct {
 	*Client
 	sender         submission.Sender
-	firstUnsettled uint64 // the first round that is not settled
+	receipted      func(round uint64) // a hook, or nil
+	firstUnsettled uint64             // the first round that is not settled
 }
 
 func (q *queue) Unused() uint64 { return q.state.Outbox.Unused() }
@@ -233,20 +257,31 @@ func (q *queue) nonces() outbox.Nonces {
 }
 
 func (q *queue) Build(
-	round uint64, terms record.Terms, cutOff time.Time, client uint32,
-) (*submission.Submission, error) {
+	round uint64, terms record.Terms, cutOff time.Time, client uint32, dealTo *session.SealingKeys,
+) (body *submission.Submission, err error) {
+	submission.Aside(func() { body, err = q.build(round, terms, cutOff, client, dealTo) })
+	return body, err
+}
+
+func (q *queue) build(
+	round uint64, terms record.Terms, cutOff time.Time, client uint32, dealTo *session.SealingKeys,
+) (body *submission.Submission, err error) {
 	table := encoder.For(q.fed, round, terms)
 	next := outbox.NextRound{
 		Round: round, Chance: terms.Chance, CutOff: cutOff, Now: time.Now(),
-		Random: uint16(random()), Nonces: q.nonces(),
+		Random: uint16(random()), WaitRandom: uint32(random()), Nonces: q.nonces(),
 	}
 	q.mu.Lock()
-	next.InGrace = cutOff.Before(q.graceUntil)
+	next.InGrace = q.graceCovers(cutOff)
 	post := q.state.Outbox.Take(next)
 	q.sender.Previous = q.state.LastHeader
 	q.mu.Unlock()
 
-	body, err := q.sender.Build(round, client, table, terms.SealingKeys, &post.Padded)
+	if dealTo != nil {
+		body, err = q.sender.Deal(round, client, table, *dealTo, &post.Padded)
+	} else {
+		body, err = q.sender.Bare(round, client, table, &post.Padded)
+	}
 	if err == nil {
 		q.mu.Lock()
 		q.state.LastHeader = submission.NameOf(body.Header.Hash())
@@ -266,7 +301,7 @@ func (q *queue) Build(
 }
 
 // leaves is called just before a round's header is written to a connection. From then on a server may have the
-// post: one that has the packets of an earlier round needs only the header. It returns false if the header must not go.
+// post. It returns false if the header must not go.
 func (c *Client) leaves(round uint64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -293,19 +328,31 @@ func (q *queue) recall(round uint64) {
 }
 
 func (q *queue) Saved(round uint64, client uint32, servers []int) {
+	if q.receipted != nil {
+		q.receipted(round)
+	}
 	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.state.Number, q.state.Confirmed = client, true
+	q.state.Number, q.state.Confirmed, q.state.Receipted[round%2] = client, true, round
 	q.events.add(Event{Kind: Saved, Post: q.built[round%2].post, Round: round, Servers: servers})
+	q.mu.Unlock()
+	if q.fed.Long() {
+		q.save() // the owner may now leave, and the next visit needs the receipts
+	}
 }
 
 // No post is ever sent again before Settle has seen that its round lacks it.
-func (q *queue) Settle(res session.Result) {
+func (q *queue) Settle(res session.Result) { submission.Aside(func() { q.settle(res) }) }
+
+func (q *queue) settle(res session.Result) {
 	r := res.Record
 	skipped := r.Number - q.firstUnsettled
 	q.firstUnsettled = r.Number + 1
+	if r.Number >= q.Unused() { // or else Build has stepped the roots
+		q.sender.StepTo(r.Number + 1)
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.state.Settled = max(q.state.Settled, r.Number+1)
 	q.events.add(Event{Kind: Verified, Round: r.Number, Record: r, Skipped: skipped})
 	for _, id := range q.state.Outbox.Count(r.Number, res.Missed, q.fed.Period, time.Now()) {
 		q.events.add(Event{Kind: Kept, Post: PostID(id), Reason: Missed, Why: Missed.Why()})
@@ -334,11 +381,38 @@ func (q *queue) CopyFound() {
 	q.mu.Lock()
 	q.events.add(Event{Kind: CopyFound})
 	q.state.LastHeader = submission.Name{} // with its posts kept, it may follow the other copy
+	q.keepCopied()
+	q.mu.Unlock()
+	q.save()
+}
+
+// keepCopied keeps every post, since a copy may have published it. The caller holds mu.
+func (q *queue) keepCopied() {
 	for _, id := range q.state.Outbox.KeepAll(Copied) {
 		q.events.add(Event{Kind: Kept, Post: PostID(id), Reason: Copied, Why: Copied.Why()})
 	}
-	q.mu.Unlock()
+}
+
+// Yield writes the outbox as CopyFound does. If that fails, the next start finds the admission again.
+func (q *queue) Yield(to submission.Admission, lostOutbox bool) {
+	submission.Aside(func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		if !lostOutbox {
+			q.keepCopied()
+		}
+		if to.Round >= q.Unused() { // with no chance, no post is taken
+			q.state.Outbox.Take(outbox.NextRound{Round: to.Round, Now: time.Now(), WaitRandom: uint32(random())})
+			q.sender.StepTo(to.Round + 1)
+		}
+		q.state.LastHeader, q.state.BegunAnew, q.unsent = to.Header, false, to.Round+1
+	})
 	q.save()
+}
+
+// keepKeys ignores a failure, since the keys can be fetched again.
+func (q *queue) keepKeys(keys session.SealingKeys) {
+	q.folder.WriteFile(folder.KeysFile, q.id.SealKeys(keys))
 }
 
 func (q *queue) woke() {

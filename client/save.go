@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 )
 
-// This file writes the queue to the folder (docs/protocol.md, "Saving between
+// This file writes the queue to the folder (docs/implementation/client-files.md, "Saving between
 // rounds"). No post decides whether a write is made, when, or of what size.
 
 const (
@@ -77,7 +77,7 @@ func (c *Client) autosaveLoop(ctx context.Context) {
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		c.mu.Lock()
-		age, known, period := time.Since(c.lastWrite.startedAt), c.lastWrite.file != nil, c.fed.Period
+		age, known, period := time.Since(c.lastWrite.startedAt), c.lastWrite.file != nil, c.fed.Pace()
 		c.mu.Unlock()
 		if age >= quietAfterWrite {
 			var err error
@@ -115,9 +115,10 @@ func (c *Client) saveChanges() error {
 	}
 	withdrawn := c.withdraw(time.Now())
 	changes, queued := c.state.Outbox.Changes(base.added)
+	receipt := c.state.LastReceipt()
 	c.mu.Unlock()
 
-	if err := c.write(folder.ChangesFile, c.id.SealChanges(base.file, changes)); err != nil {
+	if err := c.write(folder.ChangesFile, c.id.SealChanges(base.file, changes, receipt)); err != nil {
 		return err
 	}
 

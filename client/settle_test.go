@@ -73,20 +73,77 @@ func TestWhatSettlesARound(t *testing.T) {
 	}
 }
 
-// Receipts are not kept, so a restart loses them. It fetches the digests of the last
-// two rounds that it used, though here it has had no post in either.
-func TestARestartFetchesTheDigestsOfTwoRounds(t *testing.T) {
+// A receipt is kept by the next write. A restart fetches the digests of those of its last two rounds
+// that have none and are not settled, though here it has had no post in either.
+func TestARestartFetchesTheDigestsOfRoundsWithoutAReceipt(t *testing.T) {
 	t.Parallel()
-	factored.simulate(t, period, 1, func(w *testFederation) {
-		w.addOtherPosts(3)
-		w.run()
-		w.until(5, 0.9)
-		w.crash()
-		w.until(30, 0.1)
-		w.run()
-		w.until(33, 0.1)
-		w.wantDigests(4, 5)
-	})
+	for name, c := range map[string]struct {
+		servers   serverBehaviour
+		crashes   bool
+		autosaves bool
+		halts     bool // the record of round 4 does not come before the stop
+		convicted []uint32
+		want      []uint64
+	}{
+		"a stop":                        {},
+		"a crash":                       {crashes: true, want: []uint64{5}},
+		"a closed tab":                  {crashes: true, autosaves: true},
+		"a closed tab without receipts": {servers: serverBehaviour{noReceipt: true}, crashes: true, autosaves: true, want: []uint64{5}},
+		"no receipts":                   {servers: serverBehaviour{noReceipt: true}, want: []uint64{5}},
+		"no receipts or record":         {servers: serverBehaviour{noReceipt: true}, halts: true, want: []uint64{4, 5}},
+		"a conviction":                  {convicted: []uint32{clientNumber}, want: []uint64{5}},
+		"a conviction, unseen":          {convicted: []uint32{clientNumber}, halts: true, want: []uint64{4, 5}},
+		"another's conviction":          {convicted: []uint32{clientNumber + 1}},
+		"another's, and a closed tab":   {convicted: []uint32{clientNumber + 1}, crashes: true, autosaves: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			factored.simulate(t, period, 1, func(w *testFederation) {
+				w.addOtherPosts(3)
+				w.do(func() { w.edit = func(r *record.Record) { r.Convicted = c.convicted } })
+				w.set(c.servers, everyone...)
+				w.autosaves = c.autosaves
+				w.run()
+				w.until(4, 0.9)
+				w.do(func() { w.halted = c.halts })
+				if w.until(5, 0.9); c.crashes {
+					w.crash()
+				}
+				w.stop()
+				w.do(func() { w.halted = false })
+				w.set(serverBehaviour{}, everyone...)
+				w.until(20, 0.1)
+				w.do(func() { w.edit, w.digestsSent = func(*record.Record) {}, nil })
+				w.until(30, 0.1)
+				w.run()
+				w.until(33, 0.1)
+				w.wantDigests(c.want...)
+			})
+		})
+	}
+}
+
+// The receipts of earlier rounds must not pass for those of a round that lacks the post.
+func TestTrapARestartRemembersOnlyTheReceiptsThatCame(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []uint64{4, 5} {
+		factored.simulate(t, period, 1, func(w *testFederation) {
+			w.addOtherPosts(3)
+			w.run()
+			for round := uint64(4); round <= 5; round++ {
+				w.until(round, 0.05)
+				w.post(fmt.Sprint(round))
+				w.set(serverBehaviour{withhold: round == lost}, everyone...)
+			}
+			w.until(5, 0.99)
+			w.stop()
+			w.set(serverBehaviour{}, everyone...)
+			w.until(7, 0.1)
+			w.run()
+			w.until(10, 0.1)
+			w.wantPublished(fmt.Sprint(lost), 7)
+			w.wantPublished(fmt.Sprint(9-lost), 9-lost)
+		})
+	}
 }
 
 // Every server sends round 2 without its digests. A client that took the round's terms
@@ -171,13 +228,13 @@ func TestTrapOneCutOffForAll(t *testing.T) {
 	}
 }
 
-// Each kind of table has its own times, and no server loses its turn before a third of the time has gone.
+// Each kind of table has its own times, and no server loses its turn before its share of the time has gone.
 func TestTrapWholeTablesKeepTheirOwnTimes(t *testing.T) {
 	t.Parallel()
 	const ms = time.Millisecond
-	for s, want := range map[testConfig]struct{ first, last time.Duration }{
-		whole:    {3000 * ms, 10500 * ms},
-		factored: {6600 * ms, 15600 * ms},
+	for s, want := range map[testConfig]struct{ first, last, halfTurns time.Duration }{
+		whole:    {3000 * ms, 10500 * ms, 6},
+		factored: {7500 * ms, 15000 * ms, 7},
 	} {
 		s.simulate(t, period, 1, func(w *testFederation) {
 			const slack = 300 * time.Millisecond
@@ -190,7 +247,7 @@ func TestTrapWholeTablesKeepTheirOwnTimes(t *testing.T) {
 				times := w.offered[round]
 				moments = append(moments, times[0].Sub(w.deadline(round-1)))
 				for i := range 2 {
-					if gap := times[i+1].Sub(times[i]); (gap - w.deadline(round).Sub(times[0])/3).Abs() > slack {
+					if gap := times[i+1].Sub(times[i]); (gap - w.deadline(round).Sub(times[0])*2/want.halfTurns).Abs() > slack {
 						t.Errorf("%v, round %d: offer %d came after %v", s, round, i+2, gap)
 					}
 				}

@@ -124,3 +124,23 @@ func TestACensorGetsNoSecondTurn(t *testing.T) {
 		})
 	}
 }
+
+// The entry declines while the others are down for a moment. Asked again, it takes the claim and drops it.
+func TestACensorThatDeclinesGetsNoSecondFullTurn(t *testing.T) {
+	t.Parallel()
+	order := firstInOrder(t, 1, 3)
+	factored.simulate(t, period, 1, func(w *testFederation) {
+		w.run()
+		w.until(3, 0.05)
+		w.set(serverBehaviour{dead: true}, allBut(order[:1])...)
+		w.set(serverBehaviour{reply: new(wire.Stalled)}, order[0])
+		w.await(w.ctx, func() bool { return len(w.offers[3]) == 1 })
+		w.set(serverBehaviour{withhold: true}, order[0])
+		w.await(w.ctx, func() bool { return len(w.offers[3]) == 2 })
+		w.set(serverBehaviour{}, order[1:]...)
+		time.Sleep(period / 7)
+		if offers, _, admitted := w.traffic(3); !admitted {
+			t.Errorf("a least turn later the client is not in, with offers %v", offers)
+		}
+	})
+}

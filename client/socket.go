@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/client/session"
 	"github.com/lanternwall/lanternwall/internal/client/trace"
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -23,7 +22,7 @@ type network struct {
 	goroutines sync.WaitGroup
 }
 
-// A socket is a [session.Socket]. One goroutine dials and then reads, and another
+// A socket is a [session.Socket]. One goroutine dials, a second reads, and a third
 // lives while there is something to write, so that no server can block the session.
 type socket struct {
 	close   context.CancelFunc
@@ -54,16 +53,20 @@ func (n *network) Dial(l *session.Link, server int) session.Socket {
 			k.deliver(nil, err)
 			return
 		}
-		defer conn.Close()
-		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		k.start(conn)
-		for more, limit := true, update.Limit(n.id.Reads); more; {
-			m, err := conn.Receive(limit)
-			limit = max(limit, update.Heralded(n.fed, n.id.Reads, m))
-			more = k.deliver(m, err)
-		}
+		n.goroutines.Go(func() { n.read(ctx, k, conn) }) // on a smaller stack than the handshake has left
 	})
 	return k
+}
+
+func (n *network) read(ctx context.Context, k *socket, conn wire.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	for more, limit := true, update.Limit(n.id.Reads); more; {
+		m, err := conn.Receive(limit)
+		limit = max(limit, update.Heralded(n.fed, n.id.Reads, m))
+		more = k.deliver(m, err)
+	}
 }
 
 func (n *network) connect(ctx context.Context, k *socket, server int, spare bool) (wire.Conn, error) {
@@ -117,10 +120,8 @@ func (k *socket) write() {
 }
 
 func (k *socket) send(m wire.Message) error {
-	if offer, ok := m.(*wire.Offer); ok {
-		if header, err := submission.ParseHeader(offer.Header); err != nil || !k.leaves(header.Round) {
-			return net.ErrClosed
-		}
+	if upload, ok := m.(*wire.Upload); ok && !k.leaves(upload.Round) {
+		return net.ErrClosed
 	}
 	return k.conn.Send(m)
 }

@@ -22,6 +22,18 @@ var (
 	ErrOtherVersion = session.ErrOtherVersion // three servers or more run another version of the protocol
 )
 
+// A Visit says how far the client is with the round that is filling, if rounds last over a minute. The client
+// then connects once in each round, and hangs up by itself.
+type Visit = session.Visit
+
+// The stages of a visit. After either of the last two, the client may be stopped until the next round.
+const (
+	Pausing  = session.Pausing  // it dials nobody yet, so that its owner can cancel a post
+	Entering = session.Entering // it is getting into the round
+	Entered  = session.Entered  // it has the round's receipts
+	Unsure   = session.Unsure   // an earlier run or another folder made the round's one submission, and there are no receipts; or a write failed
+)
+
 // Status is how the client is doing. None of it depends on the queue.
 type Status struct {
 	Enrolled bool
@@ -49,8 +61,13 @@ type Status struct {
 	Guards   Guards
 	Newcomer int
 
+	// Visit is empty unless rounds are long. Once the visit is over, RoundEnds is when its round closes, and the next begins.
+	Visit     Visit
+	RoundEnds time.Time
+
 	// GraceUntil ends the owner's time to cancel, which lasts two periods from each start or wake. A post
 	// that is [Waiting.Found] goes in no round whose cut-off is earlier. It is zero without [Config.Autosave].
+	// With long rounds it is the end of [Pausing] instead, and such a post may go in that visit.
 	GraceUntil time.Time
 	// Interrupted means that the last run autosaved, and ended without its last write, as when a tab is
 	// closed. A post or a Cancel of its last few seconds may be lost.
@@ -67,7 +84,7 @@ func (c *Client) Status() Status {
 	defer c.mu.Unlock()
 	s := c.status
 	s.Sent, s.Received = c.sent.Load(), c.received.Load()
-	s.Guards, s.Newcomer = c.guards, c.state.Outbox.Wait()
+	s.Guards, s.Newcomer = c.guards, c.state.Outbox.WaitAt(s.Round)
 	s.GraceUntil = c.graceUntil
 	s.Problem = cmp.Or(c.autosaveErr, s.Problem)
 	return s
@@ -82,7 +99,7 @@ func (c *Client) updateStatus(s session.Status) {
 		Enrolled: s.Enrolled, Number: s.Number, Entry: s.Entry, Proxied: old.Proxied, Reads: old.Reads, Interrupted: old.Interrupted,
 		Stalled: s.Stalled, Problem: s.Problem,
 		Round: s.Round, Terms: s.Terms, UploadAt: s.UploadAt, CutOff: s.CutOff,
-		Crowd: s.Crowd, ClockError: s.ClockError,
+		Crowd: s.Crowd, ClockError: s.ClockError, Visit: s.Visit, RoundEnds: s.RoundEnds,
 	}
 	c.buildCutOff, c.buildRound = s.BuildCutOff, s.BuildRound
 	if c.status.differsFrom(old) {
@@ -94,5 +111,5 @@ func (c *Client) updateStatus(s session.Status) {
 func (s Status) differsFrom(old Status) bool {
 	return s.Enrolled != old.Enrolled || s.Entry != old.Entry || s.Stalled != old.Stalled || s.Problem != old.Problem ||
 		s.Round != old.Round || !s.UploadAt.Equal(old.UploadAt) || !s.CutOff.Equal(old.CutOff) ||
-		s.ClockError != old.ClockError
+		s.ClockError != old.ClockError || s.Visit != old.Visit
 }

@@ -3,7 +3,7 @@
 #   docker build -f deploy/Dockerfile -t lanternwall .
 #
 # The image holds the static program and root certificates, and nothing else.
-# docs/operators.md says how to run it.
+# docs/operators/setup.md says how to run it.
 
 ARG GO_IMAGE=golang:1.26
 FROM ${GO_IMAGE} AS build
@@ -11,7 +11,8 @@ WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -ldflags='-s -w' -o /out/lanternwall ./cmd/lanternwall \
+RUN go run ./internal/ui/browser/pack \
+ && CGO_ENABLED=0 go build -tags packaged -trimpath -ldflags='-s -w' -o /out/lanternwall ./cmd/lanternwall \
  && mkdir -p /state/lanternwall && chmod 700 /state/lanternwall
 
 FROM scratch

@@ -37,7 +37,9 @@ groups:
         expr: |
           changes(lanternwall_next_round[5m]) == 0 and lanternwall_period_seconds <= 60
           or
-          changes(lanternwall_next_round[3h]) == 0
+          changes(lanternwall_next_round[3h]) == 0 unless lanternwall_period_seconds > 3600
+          or
+          changes(lanternwall_next_round[25h]) == 0 and lanternwall_next_round offset 25h
         for: 1m
         labels: {severity: page}
         annotations:
@@ -68,7 +70,7 @@ groups:
           action: "Keep your log, and ask the other operators whether they saw it too."
 
       - alert: LanternwallRoundsAborting
-        expr: sum without (outcome) (increase(lanternwall_rounds_total{outcome=~"overfull|gave_up|stalled"}[15m])) > 5
+        expr: sum without (outcome) (increase(lanternwall_rounds_total{outcome=~"overfull|gave_up|stalled|roots_lost"}[15m])) > 5
         labels: {severity: ticket}
         annotations:
           summary: "Rounds keep aborting."
@@ -89,3 +91,34 @@ groups:
         annotations:
           summary: "Rounds take over a third of a period to be co-signed."
           action: "Look at CPU, disk and bandwidth here, then ask the other operators."
+
+      - alert: LanternwallFrontsFailing
+        expr: avg_over_time(lanternwall_fronts_failing[2m]) > 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Too few of the server's fronts can take clients, or its own seats are full."
+          action: "Run lanternwall status, which says why. Meanwhile the federation has one fault fewer to spare."
+
+      - alert: LanternwallFrontDown
+        expr: avg_over_time(lanternwall_front_condition{condition="ok"}[10m]) < 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Front {{ $labels.front }} has been out of service for most of ten minutes."
+          action: "Run lanternwall status. Start the front, or remove it and take it out of your DNS or balancer."
+
+      - alert: LanternwallFrontTwice
+        expr: lanternwall_front_twice == 1
+        labels: {severity: page}
+        annotations:
+          summary: "A second process has tried to link as front {{ $labels.front }}."
+          action: "If you did not start it, the front's file is stolen: run lanternwall front remove."
+
+      - alert: LanternwallSeatsShort
+        expr: lanternwall_connections > 5 / 7 * lanternwall_seats
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The server would run out of seats if two others failed."
+          action: "Add a front, or raise the limit on open files."

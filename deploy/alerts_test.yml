@@ -155,3 +155,56 @@ tests:
             exp_annotations:
               summary: "Rounds take over a third of a period to be co-signed."
               action: "Look at CPU, disk and bandwidth here, then ask the other operators."
+
+  - interval: 1m
+    input_series:
+      - {series: 'lanternwall_fronts_failing{job="lanternwall",instance="a"}', values: 0 1 0 0 0 1x10}
+    alert_rule_test:
+      - {alertname: LanternwallFrontsFailing, eval_time: 3m}
+      - alertname: LanternwallFrontsFailing
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {job: "lanternwall", instance: "a", severity: "page"}
+            exp_annotations:
+              summary: "Too few of the server's fronts can take clients, or its own seats are full."
+              action: "Run lanternwall status, which says why. Meanwhile the federation has one fault fewer to spare."
+
+  - interval: 1m
+    input_series:
+      - {series: 'lanternwall_front_condition{job="lanternwall",instance="a",front="east",condition="ok"}', values: 0 0 1x9 0 0 1x9 0x30}
+    alert_rule_test:
+      - {alertname: LanternwallFrontDown, eval_time: 22m}
+      - alertname: LanternwallFrontDown
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: "lanternwall", instance: "a", severity: "ticket", front: "east", condition: "ok"}
+            exp_annotations:
+              summary: "Front east has been out of service for most of ten minutes."
+              action: "Run lanternwall status. Start the front, or remove it and take it out of your DNS or balancer."
+
+  - interval: 1m
+    input_series:
+      - {series: 'lanternwall_front_twice{job="lanternwall",instance="a",front="east"}', values: 0x4 1x9}
+    alert_rule_test:
+      - {alertname: LanternwallFrontTwice, eval_time: 4m}
+      - alertname: LanternwallFrontTwice
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: "lanternwall", instance: "a", severity: "page", front: "east"}
+            exp_annotations:
+              summary: "A second process has tried to link as front east."
+              action: "If you did not start it, the front's file is stolen: run lanternwall front remove."
+
+  - interval: 1m
+    input_series:
+      - {series: 'lanternwall_connections{job="lanternwall",instance="a"}', values: 700x14 720x14}
+      - {series: 'lanternwall_seats{job="lanternwall",instance="a"}', values: 1000x29}
+    alert_rule_test:
+      - {alertname: LanternwallSeatsShort, eval_time: 14m}
+      - alertname: LanternwallSeatsShort
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {job: "lanternwall", instance: "a", severity: "ticket"}
+            exp_annotations:
+              summary: "The server would run out of seats if two others failed."
+              action: "Add a front, or raise the limit on open files."

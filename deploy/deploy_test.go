@@ -18,11 +18,12 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
-// scrape starts a server and returns its metrics.
+// scrape starts a server that lists a front, and returns its metrics.
 func scrape(t *testing.T) string {
 	addresses, release, err := localnet.Reserve()
 	if err != nil {
@@ -30,6 +31,7 @@ func scrape(t *testing.T) string {
 	}
 	defer release()
 	config := must.Get(server.Load(must.Get(localnet.Create(t.TempDir(), localnet.Plan{Addresses: addresses})).Home(1)))
+	must.Get(0, operator.AddFront(config.Home, "east", config.Path("east.front"), operator.FrontOptions{}))
 	config.Logger = slog.New(slog.DiscardHandler)
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
@@ -60,7 +62,7 @@ func TestOnlyExportedSeriesAreNamed(t *testing.T) {
 	for name, text := range map[string]string{
 		"alerts.yml":     string(must.Get(os.ReadFile("alerts.yml"))),
 		"dashboard.json": strings.Join(dashboardQueries(), "\n"),
-		"operators.md":   string(must.Get(os.ReadFile("../docs/operators.md"))),
+		"operators.md":   operatorsGuide(),
 	} {
 		found := series.FindAllStringSubmatch(text, -1)
 		if len(found) == 0 {
@@ -79,6 +81,15 @@ func TestOnlyExportedSeriesAreNamed(t *testing.T) {
 			}
 		}
 	}
+}
+
+// operatorsGuide returns all pages of the guide as one text.
+func operatorsGuide() string {
+	text := must.Get(os.ReadFile("../docs/operators.md"))
+	for _, page := range must.Get(filepath.Glob("../docs/operators/*.md")) {
+		text = append(text, must.Get(os.ReadFile(page))...)
+	}
+	return string(text)
 }
 
 func dashboardQueries() (queries []string) {
@@ -121,12 +132,18 @@ func TestDashboardQueriesParse(t *testing.T) {
 	run(t, "promtool", "check", "rules", path)
 }
 
-func TestUnit(t *testing.T) {
+func TestUnit(t *testing.T) { checkUnit(t, "lanternwall.service") }
+
+func TestFrontUnit(t *testing.T) { checkUnit(t, "lanternwall-front@.service") }
+
+func TestDoorUnit(t *testing.T) { checkUnit(t, "lanternwall-door.service") }
+
+func checkUnit(t *testing.T, name string) {
 	// The check wants the program to exist, so the test's own stands in.
-	unit := strings.Replace(string(must.Get(os.ReadFile("lanternwall.service"))), "/usr/local/bin/lanternwall", must.Get(os.Executable()), 1)
-	path := filepath.Join(t.TempDir(), "lanternwall.service")
+	unit := strings.Replace(string(must.Get(os.ReadFile(name))), "/usr/local/bin/lanternwall", must.Get(os.Executable()), 1)
+	path := filepath.Join(t.TempDir(), name)
 	must.Get(0, os.WriteFile(path, []byte(unit), 0o644))
-	if output := run(t, "systemd-analyze", "verify", path); strings.Contains(output, "lanternwall.service") {
+	if output := run(t, "systemd-analyze", "verify", path); strings.Contains(output, name) {
 		t.Errorf("systemd has warnings:\n%s", output)
 	}
 	run(t, "systemd-analyze", "security", "--offline=true", "--threshold=15", path)

@@ -36,7 +36,7 @@ func TestTheGuidesNginxKeepsNothingOfReaders(t *testing.T) {
 	if _, err := exec.LookPath("nginx"); err != nil {
 		browsertest.Missing(t, "nginx")
 	}
-	block := regexp.MustCompile("(?s)```nginx\n(.*?)```").FindSubmatch(must.Get(os.ReadFile("../docs/operators.md")))
+	block := regexp.MustCompile("(?s)```nginx\n(.*?)```").FindSubmatch(must.Get(os.ReadFile("../docs/operators/settings.md")))
 	if block == nil {
 		t.Fatal("the guide has no configuration for nginx")
 	}

@@ -3,8 +3,8 @@
 //
 // A drill is made of parts that share nothing but a prepared folder (package run): a keeper beside
 // each server, swarms of clients, and [Watch], the readers. Each part writes its own files, which
-// [Merge] joins and checks. The parts may run on any machines; [Local] runs them all on this
-// machine. See docs/drill.md.
+// [Merge] joins and checks. The parts may run on any machines. [Machine] runs those of one,
+// and [Local] runs them all here. See docs/drill.md.
 package drill
 
 import (
@@ -16,16 +16,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/report"
 	"github.com/lanternwall/lanternwall/drill/run"
-	"github.com/lanternwall/lanternwall/drill/swarm"
 	"github.com/lanternwall/lanternwall/drill/workload"
-	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
@@ -45,9 +41,9 @@ const Readers = "readers"
 
 // Local plays a workload on loopback, with every part but the readers as a child
 // process of the given lanternwall-drill program, and leaves the results in out. The
-// servers' folders are removed, unless there is a failure to look into. For builds, see [run.Setup].
+// servers' folders are removed, unless there is a failure to look into. The setup needs no machines.
 func Local(
-	ctx context.Context, w *workload.Workload, program string, builds []string, out string, progress io.Writer,
+	ctx context.Context, w *workload.Workload, program string, setup run.Setup, out string, progress io.Writer,
 ) (*report.Report, error) {
 	dir, parts := filepath.Join(out, runDir), filepath.Join(out, partsDir)
 	unlock, err := lockFolder(out)
@@ -60,13 +56,11 @@ func Local(
 		return nil, err
 	}
 	defer release()
-	setup := run.Setup{Addresses: addresses, Builds: builds}
+	setup.Addresses, setup.ClientHosts = addresses, addresses.Hosts[:1]
 	if err := run.Prepare(dir, w, setup); err != nil {
 		return nil, err
 	}
-	if err := RunPart(dir, parts, Readers, func(r *run.Run, recorder *history.Recorder) error {
-		return playLocally(ctx, r, program, parts, recorder, progress)
-	}); err != nil {
+	if err := Machine(ctx, dir, addresses.Hosts[0], program, parts, progress); err != nil {
 		return nil, err
 	}
 	result, err := Merge(w, out, parts)
@@ -117,10 +111,14 @@ func RunPart(dir, out, part string, play func(*run.Run, *history.Recorder) error
 		return err
 	}
 	err = play(r, recorder)
+	return cmp.Or(inPlainWords(err), recorder.Close())
+}
+
+func inPlainWords(err error) error {
 	if errors.Is(err, context.Canceled) {
-		err = errors.New("the drill was interrupted")
+		return errors.New("the drill was interrupted")
 	}
-	return cmp.Or(err, recorder.Close())
+	return err
 }
 
 // markFolder marks a folder as belonging to one run. Parts append to the files that they find, so
@@ -142,53 +140,6 @@ func markFolder(out string, r *run.Run) error {
 		}
 	}
 	return os.WriteFile(filepath.Join(out, mark), nil, 0o644)
-}
-
-func playLocally(
-	ctx context.Context, r *run.Run, program, parts string, recorder *history.Recorder, progress io.Writer,
-) error {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	var children []*localnet.Process
-	defer func() {
-		for _, child := range slices.Backward(children) {
-			child.Stop()
-		}
-	}()
-	var keepers, swarms sync.WaitGroup
-	launch := func(group *sync.WaitGroup, name string, args ...string) {
-		child := &localnet.Process{
-			Path: program, Args: append(args, "--run", r.Dir, "--out", parts), Log: filepath.Join(parts, name+".log"),
-		}
-		if err := child.Start(); err != nil {
-			fail(err)
-			return
-		}
-		children = append(children, child)
-		group.Go(func() {
-			if err := child.Wait(); err != nil {
-				fail(fmt.Errorf("%s failed (%w), see %s: %s", name, err, child.Log, lastLine(child.Log)))
-			}
-		})
-	}
-	for n := 1; n <= federation.Size; n++ {
-		launch(&keepers, "keeper"+strconv.Itoa(n), "keep", "--server", strconv.Itoa(n))
-	}
-	of := swarm.Processes(r.Workload.Clients)
-	for slice := range of {
-		launch(&swarms, "swarm"+strconv.Itoa(slice), "swarm", "--slice", strconv.Itoa(slice), "--of", strconv.Itoa(of))
-	}
-	if err := Watch(ctx, r, recorder, progress); err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
-	swarms.Wait()
-	return context.Cause(ctx)
-}
-
-func lastLine(path string) string {
-	text, _ := os.ReadFile(path)
-	trimmed := strings.TrimSpace(string(text))
-	return trimmed[strings.LastIndexByte(trimmed, '\n')+1:]
 }
 
 // Merge joins the files of the parts found in and below the given folders,

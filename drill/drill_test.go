@@ -3,20 +3,17 @@ package drill_test
 import (
 	"bytes"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/drill"
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/report"
+	"github.com/lanternwall/lanternwall/drill/run"
 	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
@@ -30,7 +27,7 @@ import (
 //
 // With LANTERNWALL_DRILLS_AGAIN set, a workload is not played: the results kept there are judged again.
 // It is off because it shows nothing new of the servers. Set it after changing a rule or a mark, to
-// save the minutes of a run. See journal/bug-25-checker-allowances.md.
+// save the minutes of a run. See journal/bugs/bug-25-checker-allowances.md.
 func wanted(t *testing.T, name string) (out string) {
 	names := os.Getenv("LANTERNWALL_DRILLS")
 	if names != "all" && !slices.Contains(strings.Split(names, ","), name) {
@@ -74,7 +71,7 @@ func playOne(t *testing.T, name, path string, tables federation.Tables, more exp
 	playWith(t, name, w, builds(t, w), more)
 }
 
-// playWith plays a workload. For builds, see [drill.Local].
+// playWith plays a workload. For builds, see [run.Setup].
 func playWith(t *testing.T, name string, w *workload.Workload, builds []string, more expectation) {
 	out := wanted(t, name)
 	var result *report.Report
@@ -82,11 +79,16 @@ func playWith(t *testing.T, name string, w *workload.Workload, builds []string, 
 	if os.Getenv("LANTERNWALL_DRILLS_AGAIN") != "" {
 		result, err = drill.Merge(w, out, filepath.Join(out, "parts"))
 	} else {
-		result, err = drill.Local(t.Context(), w, localnettest.Binary(t, "lanternwall-drill"), builds, out, t.Output())
+		result, err = drill.Local(t.Context(), w, localnettest.Binary(t, "lanternwall-drill"), run.Setup{Builds: builds}, out, t.Output())
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
+	conclude(t, name, w, out, result, more)
+}
+
+// conclude judges what a drill has left in out.
+func conclude(t *testing.T, name string, w *workload.Workload, out string, result *report.Report, more expectation) {
 	result.Print(t.Output())
 	judge(t, name, result.Violations)
 	events, err := history.Read(filepath.Join(out, drill.HistoryFile))
@@ -129,6 +131,7 @@ func TestWorkloads(t *testing.T) {
 		{"tests", "upgrade", upgraded, upgraded},
 		{"tests", "stalls", stalls, stalls},
 		{"tests", "censors", nil, nil},
+		{"tests", "dealings", dealings, dealings},
 		{"tests", "treason", nil, nil},
 		{"tests", "medley", nil, nil},
 	} {
@@ -199,35 +202,17 @@ func attacks(t *testing.T, d outcome) {
 	}
 }
 
-// TestParts follows the recipe for many machines: every part has its own copy
-// of the prepared folder and its own output, and ends by itself.
-func TestParts(t *testing.T) {
-	out, program := wanted(t, "parts"), localnettest.Binary(t, "lanternwall-drill")
-	addresses, release, err := localnet.Reserve()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer release()
-	run := func(args ...string) {
-		if output, err := exec.CommandContext(t.Context(), program, args...).CombinedOutput(); err != nil {
-			t.Errorf("%v: %v\n%s", args, err, output)
+// dealings makes sure that each attack was admitted with a dealing, and bare in a later round.
+func dealings(t *testing.T, d outcome) {
+	noAbort(t, d)
+	dealt, bare := map[uint32]bool{}, map[string]bool{}
+	for _, a := range d.history.Attacks {
+		if a.Admitted && dealt[a.Client] && a.Round%3 != 0 {
+			bare[a.Kind] = true
 		}
+		dealt[a.Client] = dealt[a.Client] || a.Admitted
 	}
-	const smoke = "workloads/standard/smoke.json"
-	prepared, results := t.TempDir(), t.TempDir()
-	run("prepare", smoke, "--run", prepared, "--hosts", strings.Join(addresses.Hosts[:], ","), "--port", strconv.Itoa(addresses.BasePort))
-	parts := [][]string{{"watch"}}
-	for i := range 7 {
-		parts = append(parts, []string{"keep", "--server", strconv.Itoa(i + 1)}, []string{"swarm", "--slice", strconv.Itoa(i), "--of", "7"})
+	if len(bare) < len(d.workload.Attacks) {
+		t.Errorf("bare claims were admitted only for %v", bare)
 	}
-	var machines sync.WaitGroup
-	for i, args := range parts {
-		own := t.TempDir()
-		if err := os.CopyFS(own, os.DirFS(prepared)); err != nil {
-			t.Fatal(err)
-		}
-		machines.Go(func() { run(append(args, "--run", own, "--out", filepath.Join(results, "machine"+strconv.Itoa(i)))...) })
-	}
-	machines.Wait()
-	run("merge", smoke, results, "--out", out)
 }

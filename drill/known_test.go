@@ -10,8 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 )
 
-func keptOut(t *testing.T)     { knownbug.MarkShown(t, "short-period") }
-func slowClients(t *testing.T) { knownbug.MarkShown(t, "slow-clients") }
+func keptOut(t *testing.T) { knownbug.MarkShown(t, "short-period") }
 
 // A mark says that a known bug breaks one rule of the checker in one drill. A drill runs in real
 // time, so the bug may show only now and then. Every other rule stays in force.
@@ -34,39 +33,6 @@ var marks = map[string]mark{
 	"sleeper":       {"nobody_shut_out", keptOut},
 	"crashes":       {"nobody_shut_out", keptOut},
 	"crashes-whole": {"nobody_shut_out", keptOut},
-
-	// Thousands of clients share the cores with the servers, and can be short of them when keys change.
-	"starved":        {"nobody_shut_out", slowClients},
-	"starve":         {"nobody_shut_out", slowClients},
-	"starve-restart": {"nobody_shut_out", slowClients},
-	"surge":          {"nobody_shut_out", slowClients},
-	"everyone":       {"nobody_shut_out", slowClients},
-	"bench":          {"nobody_shut_out", slowClients},
-	"overfull":       {"nobody_shut_out", slowClients},
-	"overfull-whole": {"nobody_shut_out", slowClients},
-	"quiet":          {"nobody_shut_out", slowClients},
-	"quiet-whole":    {"nobody_shut_out", slowClients},
-}
-
-// Servers with little CPU to spare need over three periods to come back. [comesBack] bounds that.
-var slowRecovery = []mark{{"keeps_coming", recoversSlowly}, {"two_periods", recoversSlowly}}
-
-func recoversSlowly(t *testing.T) { knownbug.MarkShown(t, "slow-recovery") }
-
-// Two servers that obstruct the log can now and then silence it for so long that a round stalls.
-var longSilence = mark{"no_needless_abort", func(t *testing.T) { knownbug.MarkShown(t, "long-silence") }}
-
-func marksOf(drill string) (all []mark) {
-	if m, marked := marks[drill]; marked {
-		all = append(all, m)
-	}
-	if slices.Contains([]string{"starved", "starve", "starve-restart"}, drill) {
-		all = append(all, slowRecovery...)
-	}
-	if drill == "deadlock" {
-		all = append(all, longSilence)
-	}
-	return all
 }
 
 // judge fails a drill for each violation, unless the drill has a mark for that rule.
@@ -75,26 +41,18 @@ func judge(t *testing.T, drill string, violations []string) {
 	for _, violation := range others {
 		t.Error(violation)
 	}
-	for _, m := range marksOf(drill) {
-		if shown := slices.DeleteFunc(slices.Clone(known), func(v string) bool { return !check.Breaks(v, m.rule) }); len(shown) > 0 {
-			t.Run(m.rule, func(t *testing.T) {
-				t.Log(strings.Join(shown, "\n"))
-				m.bug(t)
-				t.Fail()
-			})
-		}
+	if m := marks[drill]; len(known) > 0 {
+		t.Run(m.rule, func(t *testing.T) {
+			t.Log(strings.Join(known, "\n"))
+			m.bug(t)
+			t.Fail()
+		})
 	}
 }
 
 func sortOut(drill string, violations []string) (known, others []string) {
-	stalls := 0
 	for _, violation := range violations {
-		marked := slices.ContainsFunc(marksOf(drill), func(m mark) bool { return check.Breaks(violation, m.rule) })
-		if check.Breaks(violation, longSilence.rule) { // that mark is for one stalled round, and no other abort
-			stalls++
-			marked = marked && stalls == 1 && strings.Contains(violation, "aborted (stalled)")
-		}
-		if marked {
+		if m, marked := marks[drill]; marked && check.Breaks(violation, m.rule) {
 			known = append(known, violation)
 		} else {
 			others = append(others, violation)
@@ -121,19 +79,6 @@ func TestAMarkCoversOneRuleOfOneDrill(t *testing.T) {
 		}
 		if name := strings.TrimSuffix(drill, "-whole"); !slices.Contains(playedByCI(), name) {
 			t.Errorf("%s has a mark, and is no drill of CI's", drill)
-		}
-	}
-}
-
-func TestTheMarkOfDeadlockCoversOneStalledRound(t *testing.T) {
-	const stalled, gaveUp = "progress: round 1 aborted (stalled) (no_needless_abort)", "progress: round 2 aborted (gave_up) (no_needless_abort)"
-	for _, test := range []struct {
-		drill      string
-		violations []string
-		known      int
-	}{{"deadlock", []string{stalled, stalled}, 1}, {"deadlock", []string{gaveUp}, 0}, {"traitors", []string{stalled}, 0}} {
-		if known, _ := sortOut(test.drill, test.violations); len(known) != test.known {
-			t.Errorf("in %s, the mark covers %q of %q", test.drill, known, test.violations)
 		}
 	}
 }

@@ -58,16 +58,20 @@ func comesBack(t *testing.T, d outcome) {
 	}
 }
 
-// publishesWhenSqueezed requires that servers which have half of the CPU that they need publish some of that time's rounds.
+// publishesWhenSqueezed requires that servers which have half of the CPU that they need publish half of the
+// rounds that it could pay for, of those that are due meanwhile.
 func publishesWhenSqueezed(t *testing.T, d outcome) {
 	for i, limits := range d.workload.CPU {
 		on, off := d.workload.CPUSpan(i)
-		if 0.5 <= limits.Servers && limits.Servers < 1 && !slices.ContainsFunc(d.history.Rounds, func(r history.Event) bool {
-			at := r.Deadline - d.history.Start.T
-			return r.Status == history.Published && on.Seconds() < at && at < off.Seconds()
-		}) {
+		periods, published := (off-on).Seconds()/d.workload.PeriodS, 0.0
+		for _, r := range d.history.Rounds {
+			if at := r.Deadline - d.history.Start.T; r.Status == history.Published && on.Seconds() < at && at < off.Seconds() {
+				published++
+			}
+		}
+		if 0.5 <= limits.Servers && limits.Servers < 1 && published < limits.Servers*periods/2 {
 			t.Run("squeezed", func(t *testing.T) {
-				t.Logf("no round that was due between %v and %v was published", on, off)
+				t.Logf("only %v rounds were published, of those due between %v and %v", published, on, off)
 				knownbug.MarkShown(t, "short-of-cpu")
 				t.Fail()
 			})

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -93,30 +94,35 @@ func ParseAddresses(b []byte) (a Addresses, err error) {
 }
 
 // The ledger must give the same answer on every server, and what net/url accepts
-// changes with the version of Go. So the grammar is spelt out.
-const hostPattern = `(?:[A-Za-z0-9._-]+|\[[0-9A-Fa-f:.]+\])`
-
-var (
-	addressPattern = regexp.MustCompile(`^` + hostPattern + `:([1-9][0-9]{0,4})$`)
-	urlPattern     = regexp.MustCompile(`^https?://` + hostPattern + `(?::([1-9][0-9]{0,4}))?(?:/[A-Za-z0-9._~-]+)*$`)
+// changes with the version of Go. So the grammar is spelt out, and without package regexp,
+// for which a browser's first load has no room.
+const (
+	nameBytes = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._-"
+	ipv6Bytes = "ABCDEFabcdef0123456789:."
 )
 
-// matches reports whether s matches pattern, and has a valid port or none. The pattern's only
-// group is the port.
-func matches(pattern *regexp.Regexp, s string) bool {
-	if len(s) > MaxAddress {
-		return false
-	}
-	match := pattern.FindStringSubmatch(s)
-	if match == nil {
-		return false
-	}
-	port, _ := strconv.Atoi(match[1])
-	return port <= math.MaxUint16
+func madeOf(s, alphabet string) bool { return s != "" && strings.Trim(s, alphabet) == "" }
+
+func wellFormedHost(s string) bool {
+	inside := strings.Trim(s, "[]")
+	return madeOf(s, nameBytes) || s == "["+inside+"]" && madeOf(inside, ipv6Bytes)
+}
+
+func wellFormedAddress(s string) bool {
+	port, _ := strconv.ParseUint(s[strings.LastIndexByte(s, ':')+1:], 10, 16)
+	host, canonical := strings.CutSuffix(s, fmt.Sprint(":", port))
+	return canonical && port > 0 && wellFormedHost(host)
+}
+
+func wellFormedURL(s string) bool {
+	scheme, rest, _ := strings.Cut(s, "://")
+	parts := strings.Split(rest, "/")
+	return (scheme == "http" || scheme == "https") && (wellFormedHost(parts[0]) || wellFormedAddress(parts[0])) &&
+		!slices.ContainsFunc(parts[1:], func(part string) bool { return !madeOf(part, nameBytes+"~") })
 }
 
 func checkURL(s string) error {
-	if !matches(urlPattern, s) {
+	if len(s) > MaxAddress || !wellFormedURL(s) {
 		return fmt.Errorf("the URL %.300q must look like https://wall.example.org, with no slash at the end", s)
 	}
 	return nil
@@ -124,7 +130,7 @@ func checkURL(s string) error {
 
 func (a Addresses) check() error {
 	for _, address := range []string{a.ClientAddress, a.PeerAddress, a.OrderAddress} {
-		if !matches(addressPattern, address) {
+		if len(address) > MaxAddress || !wellFormedAddress(address) {
 			return fmt.Errorf("the address %.300q must be a host and port, like wall.example.org:7401", address)
 		}
 	}

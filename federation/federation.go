@@ -6,7 +6,7 @@
 // [ServerKey]. Every hash and signature of the protocol is bound to its
 // [Federation.ID]. A newsroom lets a source in with an [Invitation].
 //
-// See docs/protocol.md, "The federation".
+// See docs/protocol/federation.md, "The federation".
 package federation
 
 import (
@@ -38,7 +38,9 @@ const (
 	// MaxNewsrooms is the most newsrooms that a federation can have.
 	MaxNewsrooms = 1024
 	// MaxQuota is the most invitations that one newsroom can be given.
-	MaxQuota = 1_000_000
+	MaxQuota = 30_000_000
+	// MaxMinCrowd is the largest minimum crowd that a federation can have.
+	MaxMinCrowd = 1_000_000
 )
 
 // A Federation is seven servers and the rules that they have agreed on.
@@ -154,15 +156,17 @@ func (f *Federation) Validate() error {
 	if f.Absence < 0 || f.Absence > 100*DefaultAbsence || f.Absence%time.Millisecond != 0 {
 		return errors.New("the absence must be whole milliseconds, up to 216000h")
 	}
-	return cmp.Or(validateRules(f.Period, f.MinCrowd), f.Tables.Validate(), f.validateTables(), f.validateCards())
+	return cmp.Or(f.validateRules(f.Period, f.MinCrowd), f.Tables.Validate(), f.validateTables(), f.validateCards())
 }
 
-func validateRules(period time.Duration, minCrowd int) error {
+func (f *Federation) validateRules(period time.Duration, minCrowd int) error {
 	switch {
-	case period < 100*time.Millisecond || period > time.Hour || period%time.Millisecond != 0:
-		return errors.New("the period must be whole milliseconds, from 100ms to 1h")
-	case minCrowd < 1 || minCrowd > MaxQuota:
-		return fmt.Errorf("the minimum crowd must be from 1 to %d", MaxQuota)
+	case period < 100*time.Millisecond || period > MaxPeriod || period%time.Millisecond != 0:
+		return errors.New("the period must be whole milliseconds, from 100ms to 24h")
+	case f.Tables == Whole && period > maxWholePeriod:
+		return errors.New("with whole tables the period can be 1h at most: choose a shorter one, or factored tables")
+	case minCrowd < 1 || minCrowd > MaxMinCrowd:
+		return fmt.Errorf("the minimum crowd must be from 1 to %d", MaxMinCrowd)
 	}
 	return nil
 }

@@ -38,15 +38,40 @@ var invitationEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").
 // Invite makes the newsroom's invitation with the given serial number, from 1
 // to its quota. Of two invitations with one serial, only one can be used.
 func Invite(f *Federation, newsroom ed25519.PrivateKey, serial uint32) *Invitation {
-	i := &Invitation{Federation: f.ID(), Newsroom: publicKey(newsroom), Serial: serial, key: newKey()}
+	i := uncertified(f, publicKey(newsroom), serial, newKey())
+	copy(i.certificate[:], ed25519.Sign(newsroom, i.enrolment().certificateMessage(i.Federation)))
+	return i
+}
+
+func uncertified(f *Federation, newsroom ed25519.PublicKey, serial uint32, key ed25519.PrivateKey) *Invitation {
+	i := &Invitation{Federation: f.ID(), Newsroom: newsroom, Serial: serial, key: key}
 	if f.Era() > 0 {
 		i.Era = f.EraID()
 	}
 	for k := range uint32(invitationURLs) {
 		i.URLs = append(i.URLs, f.Servers[(serial+k)%Size].URL)
 	}
-	copy(i.certificate[:], ed25519.Sign(newsroom, i.enrolment().certificateMessage(i.Federation)))
 	return i
+}
+
+// InvitationSecretSize is the length of [Invitation.Secret].
+const InvitationSecretSize = 4 + ed25519.SeedSize + ed25519.SignatureSize
+
+// Secret returns the part of the invitation that takes the newsroom's key to make, for storing in bulk.
+func (i *Invitation) Secret() [InvitationSecretSize]byte {
+	return [InvitationSecretSize]byte(slices.Concat(binary.BigEndian.AppendUint32(nil, i.Serial), i.key.Seed(), i.certificate[:]))
+}
+
+// RestoreInvitation checks a [Invitation.Secret], and makes an invitation of it. That has f's addresses
+// and era, however old the secret is.
+func RestoreInvitation(f *Federation, newsroom ed25519.PublicKey, secret [InvitationSecretSize]byte) (*Invitation, error) {
+	seed, certificate := secret[4:4+ed25519.SeedSize], secret[4+ed25519.SeedSize:]
+	i := uncertified(f, newsroom, binary.BigEndian.Uint32(secret[:]), ed25519.NewKeyFromSeed(seed))
+	copy(i.certificate[:], certificate)
+	if len(newsroom) != ed25519.PublicKeySize || !ed25519.Verify(newsroom, i.enrolment().certificateMessage(i.Federation), certificate) {
+		return nil, errors.New("the invitation is damaged, or of another newsroom or federation")
+	}
+	return i, nil
 }
 
 // Pins reports whether f is the invitation's federation, in the invitation's era or a later
@@ -189,14 +214,29 @@ func ParseEnrolment(b []byte) (Enrolment, error) {
 	return e, nil
 }
 
+// A Signature is one that a request carries, for a verifier that checks many at once.
+type Signature struct {
+	Key            ed25519.PublicKey
+	Message, Bytes []byte
+}
+
+func (s Signature) forged() bool {
+	return len(s.Key) != ed25519.PublicKeySize || !ed25519.Verify(s.Key, s.Message, s.Bytes)
+}
+
+// Signatures returns what [Enrolment.Verify] checks, in the federation with that ID.
+func (e Enrolment) Signatures(id [32]byte) []Signature {
+	return []Signature{
+		{e.Newsroom, e.certificateMessage(id), e.certificate[:]},
+		{e.oneTimeKey[:], e.signedMessage(id), e.signature[:]},
+		{e.Client, e.consentMessage(id), e.consent[:]},
+	}
+}
+
 // Verify checks all three signatures. Whether the newsroom may invite anyone, and
 // whether the serial is still free, only the ledger knows.
 func (e Enrolment) Verify(f *Federation) error {
-	id := f.ID()
-	if len(e.Newsroom) != ed25519.PublicKeySize || len(e.Client) != ed25519.PublicKeySize ||
-		!ed25519.Verify(e.Newsroom, e.certificateMessage(id), e.certificate[:]) ||
-		!ed25519.Verify(e.oneTimeKey[:], e.signedMessage(id), e.signature[:]) ||
-		!ed25519.Verify(e.Client, e.consentMessage(id), e.consent[:]) {
+	if slices.ContainsFunc(e.Signatures(f.ID()), Signature.forged) {
 		return errors.New("the invitation is not valid in this federation; ask your newsroom for another")
 	}
 	return nil

@@ -11,7 +11,7 @@ import (
 )
 
 // This file has what members and newsrooms sign after an invitation has been made.
-// See "Members" in docs/protocol.md.
+// See "Members" in docs/protocol/ledger.md.
 
 // DefaultAbsence is how long a member may be away, unless the federation says otherwise.
 const DefaultAbsence = 90 * 24 * time.Hour
@@ -46,19 +46,26 @@ type RejoinRequest struct {
 // NewRejoinRequest signs a rejoin request with the member's key.
 func NewRejoinRequest(f *Federation, client ed25519.PrivateKey, ticket Ticket) RejoinRequest {
 	r := RejoinRequest{Client: [32]byte(publicKey(client)), Ticket: ticket}
-	copy(r.Signature[:], ed25519.Sign(client, r.signedMessage(f)))
+	copy(r.Signature[:], ed25519.Sign(client, r.signedMessage(f.ID())))
 	return r
 }
 
-func (r RejoinRequest) signedMessage(f *Federation) []byte {
-	id := f.ID()
+func (r RejoinRequest) signedMessage(id [32]byte) []byte {
 	return slices.Concat([]byte("lanternwall/v1 return"), id[:], r.Ticket[:])
 }
 
 // Verify reports whether the member signed it.
 func (r RejoinRequest) Verify(f *Federation) bool {
-	return ed25519.Verify(r.Client[:], r.signedMessage(f), r.Signature[:])
+	return !slices.ContainsFunc(r.Signatures(f.ID()), Signature.forged)
 }
+
+// Signatures returns what [RejoinRequest.Verify] checks, in the federation with that ID.
+func (r RejoinRequest) Signatures(id [32]byte) []Signature {
+	return []Signature{{r.Client[:], r.signedMessage(id), r.Signature[:]}}
+}
+
+// Bytes encodes the request.
+func (r RejoinRequest) Bytes() []byte { return coder.Append(nil, r.Serialize) }
 
 // Serialize writes the request, or reads it.
 func (r *RejoinRequest) Serialize(c *coder.Coder) {

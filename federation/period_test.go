@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
 )
 
 func TestAShortPeriodIsRefusedUnlessAllServersAreOnOneMachine(t *testing.T) {
@@ -21,6 +22,15 @@ func TestAShortPeriodIsRefusedUnlessAllServersAreOnOneMachine(t *testing.T) {
 		}
 		if err := federation.CheckPeriod(federation.LeastPeriod, servers...); err != nil {
 			t.Errorf("the least period, with a server at %s: %v", address, err)
+		}
+	}
+}
+
+func TestOnlyFactoredRoundsLastOverAnHour(t *testing.T) {
+	for tables, longest := range map[federation.Tables]time.Duration{federation.Whole: time.Hour, federation.Factored: 24 * time.Hour} {
+		f := federationtest.New(federationtest.Options{Tables: tables})
+		if f.Allows(federation.Change{Period: longest, MinCrowd: 1}) != nil || f.Allows(federation.Change{Period: longest + time.Second, MinCrowd: 1}) == nil {
+			t.Errorf("with %s tables the longest period is not %v", tables, longest)
 		}
 	}
 }

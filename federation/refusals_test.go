@@ -28,7 +28,7 @@ func TestValidateRefuses(t *testing.T) {
 		"a name not in UTF-8":    func(f *fed) { f.Name = "\xff" },
 		"a short period":         func(f *fed) { f.Period = 99 * time.Millisecond },
 		"part of a millisecond":  func(f *fed) { f.Period++ },
-		"a crowd too large":      func(f *fed) { f.MinCrowd = federation.MaxQuota + 1 },
+		"a crowd too large":      func(f *fed) { f.MinCrowd = federation.MaxMinCrowd + 1 },
 		"unknown tables":         func(f *fed) { factored(f); f.Tables = "round" },
 		"factored, and quiet":    func(f *fed) { factored(f); f.QuietCapacity = 1 },
 		"factored, and a limit":  func(f *fed) { factored(f); f.Ceiling = 1 },
@@ -37,7 +37,7 @@ func TestValidateRefuses(t *testing.T) {
 		"a nameless server":      func(f *fed) { f.Servers[0].Name = "" },
 		"a nameless newsroom":    func(f *fed) { f.Newsrooms[0].Name = "" },
 		"a newsroom's short key": func(f *fed) { f.Newsrooms[0].Key = f.Newsrooms[0].Key[1:] },
-		"a quota too large":      func(f *fed) { f.Newsrooms[0].Quota++ },
+		"a quota too large":      func(f *fed) { f.Newsrooms[0].Quota = federation.MaxQuota + 1 },
 		"too many newsrooms": func(f *fed) {
 			for i := range federation.MaxNewsrooms {
 				f.Newsrooms = append(f.Newsrooms, federation.Newsroom{Name: "More", Key: fmt.Appendf(nil, "%032d", i)})

@@ -13,7 +13,7 @@ import (
 )
 
 // This file is how a federation changes and stays the same bulletin. Its life is a
-// series of eras, each with one set of cards and rules. See docs/protocol.md, "Eras".
+// series of eras, each with one set of cards and rules. See docs/protocol/federation.md, "Eras".
 
 // MaxEras is how many times a federation can change. It keeps the file under [MaxFile].
 const MaxEras = 256
@@ -142,7 +142,7 @@ func (f *Federation) Allows(c Change) error {
 			return err
 		}
 	}
-	return validateRules(c.Period, c.MinCrowd)
+	return f.validateRules(c.Period, c.MinCrowd)
 }
 
 // checkNewCard refuses a key that the federation has ever had. A retired key may have leaked.

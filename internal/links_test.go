@@ -20,7 +20,7 @@ var (
 
 	// A comment cites a section in one of two ways: the file, a comma and the quoted
 	// heading; or the quoted heading, "in" and the file.
-	citation = regexp.MustCompile(`(docs/[\w-]+\.md), "([^"]+)"|"([^"]+)",? in (docs/[\w-]+\.md)`)
+	citation = regexp.MustCompile(`(docs/[\w/-]+\.md), "([^"]+)"|"([^"]+)",? in (docs/[\w/-]+\.md)`)
 )
 
 func TestEveryRelativeLinkInTheDocumentsResolves(t *testing.T) {
@@ -65,7 +65,7 @@ func TestEverySectionThatACommentCitesExists(t *testing.T) {
 				citations++
 				document, section := m[1]+m[4], m[2]+m[3]
 				if !slices.Contains(headings(root, document), section) {
-					t.Errorf("%s cites %q, which is no heading of %s", files.Position(comment.Pos()), section, document)
+					t.Errorf("%s cites %q, which is no section of %s", files.Position(comment.Pos()), section, document)
 				}
 			}
 		}
@@ -88,10 +88,15 @@ func headings(root fs.FS, name string) (list []string) {
 	return list
 }
 
-// anchors names a document's headings as GitHub does.
+// anchors returns the anchors of a document's headings.
 func anchors(root fs.FS, name string) (list []string) {
 	for _, text := range headings(root, name) {
-		list = append(list, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(text), ""), " ", "-"))
+		list = append(list, anchor(text))
 	}
 	return list
+}
+
+// anchor names a heading as GitHub does.
+func anchor(heading string) string {
+	return strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(heading), ""), " ", "-")
 }

@@ -17,8 +17,9 @@ var pure = []string{
 	"internal/factored", "internal/factored/audit", "internal/factored/bulk", "internal/factored/claim", "internal/factored/gf",
 	"internal/factored/reveal", "internal/factored/share", "internal/factored/table", "internal/factored/tally",
 	"internal/whole/audit", "internal/client/folder", "internal/client/outbox", "internal/client/session", "internal/whole/field",
-	"internal/ledger", "internal/whole/pad", "internal/receipt", "internal/whole/share", "internal/submission",
+	"internal/ledger", "internal/whole/pad", "internal/batch", "internal/roots", "internal/whole/share", "internal/submission",
 	"internal/whole/table", "internal/whole/tally", "internal/whole/upload", "internal/whole", "internal/round", "internal/round/task", "internal/kinds", "internal/kinds/encoder", "record", "internal/update", "internal/sys/coder",
+	"internal/attendance", "internal/submission/fast",
 }
 
 var (

@@ -1,44 +1,120 @@
 # The journal
 
 Why Lanternwall is as it is, and what failed on the way. For the system as it is now, see [the protocol](../docs/protocol.md) and
-[the benchmarks](../docs/benchmarks.md).
+[the benchmarks](../docs/benchmarks.md). Each file here is about one decision. Single bugs have [a folder of their own](bugs/README.md).
 
 ## The story
 
-Today each of 50,000 clients sends about 2.5 KB a round, and seven servers publish the posts without learning who sent which. It took six steps.
+1. **[Whole tables](whole-tables.md).** Every client sent an encrypted table with room for all posts. The hard part was [finding a client who sends noise](defence.md). It worked, at 300 KB a round, and [filled the servers' links](full-links.md).
+2. **[Factored tables](factored-tables.md).** A client's table is a product of two short factors. So it sends those, and the servers multiply.
+3. **Phones and operators.** Small uploads let the client [run in a browser](browser.md). Operators could [found a federation on one call](founding.md), and [replace a server](changing-servers.md).
+4. **[The bugs](bugs/README.md).** A review found 48, and mending them brought many more to light. Some could fork the bulletin, or name a sender.
+5. **[Narrow claims](narrow-claims.md).** Every client fills one small table, and the servers widen it only when it overflows.
+6. **[Dealings](dealings.md) and [batches](batches.md).** A client deals its secrets once an hour, and servers pass claims on in bulk.
+7. **[Fronts](fronts.md) and [a larger ledger](five-million.md).** An operator can spread its clients over many machines.
+8. **[Long rounds](long-rounds.md).** A round can last a day, so a member need not stay connected.
 
-**1. Whole tables.** In the first design every client sent an encrypted table with room for everybody's posts. The servers added the tables up, and
-decrypted only the sum. The hard part was [finding a client who sends noise](defence.md), without exposing anyone else. It worked, but a client sent nearly 300 KB a
-round, which is 0.8 GB a day. The first run with 50,000 clients [filled the servers' links and collapsed](full-links.md). Colluders could also
-jam parts of the table, and so delay other people's posts.
+Start with [the defence](defence.md): most of the rest follows from it.
 
-**2. Two holes closed.** Hostile readings found two flaws that all our tests had missed. Two lying servers could
-[stop the bulletin](ordering.md#two-servers-could-stop-the-log) for as long as they liked. Now they can only slow it. And a newsroom could [send its members through its own relays](changing-servers.md#signed-addresses), and watch
-or block them. Now each server signs its own addresses. The first flaw also showed that [an outage could leave a round with a tiny crowd](ledger.md#a-stall-must-not-thin-a-published-round). Such a round is now cancelled.
+## The decisions
 
-**3. Factored tables.** One client's table is nearly all zeros. It is only a product: the cells that the client picks, times its text. So a client now sends those
-two factors, and [the servers multiply](factored-tables.md#what-a-server-computes). The idea is from Blinder, which needs nine servers to survive two liars.
-[A check of our own](factored-tables.md#opening-a-product-with-seven-servers-two-of-which-lie) makes seven enough. Nobody can choose cells any more, so nobody can jam them. Then we
-[stopped sending every post to every client](outbox.md#what-a-client-receives), and [sent the secrets once in ten rounds](sealing.md#step-3-dealing-seeds-once-for-ten-rounds). That gave 4.7 KB a round. Factored tables are the default, and a federation can still choose whole ones.
+### The tables
 
-**4. Phones and operators.** With uploads that small, [the client could run in a browser](browser.md), though we have not yet measured a real phone. Its page
-[lets a source wait for a crowd, or cancel](outbox.md#the-page-and-holding-or-cancelling-a-post). Operators can [found a federation on one call](founding.md#setting-up-in-an-hour), [replace a server](changing-servers.md#replacing-a-server),
-[remove a member](ledger.md#members-who-go-away-and-members-who-must-go), and [withhold a post](records.md#withholding-a-post) from their own copy.
+| file | the decision | the result |
+| --- | --- | --- |
+| [defence.md](defence.md) | How to find a client who sends noise | Proofs on secret shares, tested a bucket at a time. One culprit in 50,000 costs under 0.1 s of CPU |
+| [whole-tables.md](whole-tables.md) | The first design's pad, decoder, size and arithmetic | Ring-LWE, and a decoder in two steps. It works, at 283 KB a client and round |
+| [full-links.md](full-links.md) | What to do when whole tables fill the servers' links | Rules that took a round on slow links from 32 s to 1.5 s, and are no cure |
+| [pulled-fragments.md](pulled-fragments.md) | How whole tables travel between servers | Each server pulls its own fragments |
+| [factored-tables.md](factored-tables.md) | Sending only a table's two factors | A sixtieth of the bytes, and two fifths of a server's CPU. It is the default |
+| [narrow-claims.md](narrow-claims.md) | One small table for every crowd, which the servers widen | A claim of 600 bytes, and 9 to 14 µs of arithmetic for each client |
+| [narrow-kernels.md](narrow-kernels.md) | The inner loops of that arithmetic | Paths for GFNI and AVX2, within about a quarter of their rooflines |
+| [narrow-reveals.md](narrow-reveals.md) | How large product shares travel, and when a check begins | They are pulled, in a window. A check runs only when it is needed |
+| [fast-widening.md](fast-widening.md) | Why a large widening was slow beside a liar, and what link a flood needs | Hashes go to the log three windows ahead. In a model that halves the time |
 
-**5. The bugs.** A review then found [48 bugs](#the-bugs), and mending them brought about a hundred more to light. Some could fork the bulletin, or let two servers name a sender.
-One fix [gave the table room for every member](bug-34-overfill.md), which raised the 4.7 KB to about 20 at full size. [Some bugs are still open](../README.md#known-issues).
+### From a client to a round
 
-**6. Narrow claims.** A client now always sends the selectors of one small table, and [the servers widen it](narrow-claims.md) only when it overflows. That took back the 15 KB, and a server's work no longer grows with the square of the crowd.
+| file | the decision | the result |
+| --- | --- | --- |
+| [sealing.md](sealing.md) | How a client's secrets reach the servers, and are erased | Sealed once in ten rounds, until dealings replaced that |
+| [dealings.md](dealings.md) | How often a client sends its secrets | Once an hour. In between it sends MACs |
+| [uploading.md](uploading.md) | Where a client uploads, and when it tries elsewhere | Once, through an entry. Sending directly and a later cut-off were built, and lost |
+| [client-timetable.md](client-timetable.md) | When a client tries which server | One timetable, which only five receipts end |
+| [batches.md](batches.md) | How claims reach the other servers, and when a round closes | They are fetched in batches, by hash. [A table](batches-tests.md) has the tests that changed |
+| [rosters.md](rosters.md) | What the log carries for each client | About 15 bytes, where it carried 253 |
+| [attendance.md](attendance.md) | How a client without receipts learns its fate | From a signed Merkle tree |
+| [long-rounds.md](long-rounds.md) | How a member can take part without staying | A round of up to a day, and a visit of under 3 s |
+| [fronts.md](fronts.md) | How one operator holds more clients than a process can | Fronts hold the connections, and pass uploads up one link |
+| [fronts-keys-and-ports.md](fronts-keys-and-ports.md) | What a front may know, and how clients find it | A key that its server certifies, on the server's ports and name |
 
-Nobody outside the project has reviewed any of it. [One file](next.md) says what we would do next.
+### The log and the servers
 
-## How to read it
+| file | the decision | the result |
+| --- | --- | --- |
+| [ordering.md](ordering.md) | How seven servers agree on one log | CometBFT's consensus without its node, and five added rules, so that two liars can only slow it |
+| [ledger.md](ledger.md) | What the servers work out from that log | Replays change nothing, a stall aborts its round, and members' numbers are lent |
+| [narrow-ledger.md](narrow-ledger.md) | When terms are made, now that a flood can make a round late | When the round two before is final |
+| [five-million.md](five-million.md) | How the ledger holds millions of members | Room for 10 million numbers, in a third of the memory |
+| [many-machines.md](many-machines.md) | Whether 500,000 clients can be in a round | Yes, with two fixes. A burst beside a liar still breaks promise 3 |
+| [millions-of-dealings.md](millions-of-dealings.md) | What a server keeps of each dealing | Only its roots. It repairs thousands at once |
+| [round.md](round.md) | The shape of a server's round | One pure package, which a seeded simulation runs as it is shipped |
+| [void.md](void.md) | How to end a round that cannot be opened | Five operators void it, and the log prevents a fork. Each round takes 0.3 s longer |
+| [budgets.md](budgets.md) | How much a stranger, a member or a liar can cost | Every way in has a budget. [The threat model](../docs/threat-model.md#what-each-input-can-cost) has the figures |
+| [idle-gossip.md](idle-gossip.md) | What an idle server spends | Gossip rests between blocks. The target is still missed |
+| [server-speed.md](server-speed.md) | Where a server's CPU, memory and links go | A dealing costs about half of what it did. The idle log is now the largest part |
 
-Each file is about one decision. It gives the result first, and then the problem, the options with their numbers, the choice, and the mistakes. Start with [the defence](defence.md): most of the rest follows from it.
+### Sources, newsrooms and readers
 
-The result at the top is what held before the review of b1f8cdc. Where a [bug](#the-bugs)'s file disagrees with it, that file is newer. The sections below it were written with the code, so their "now" and their figures are of that moment, mostly on a shared and busy machine.
+| file | the decision | the result |
+| --- | --- | --- |
+| [outbox.md](outbox.md) | How to queue, retry, cancel and settle a post unseen | Traffic and writes are the same with a post and without |
+| [client-costs.md](client-costs.md) | What a client's bytes, memory and CPU are for | About 1.5 KB in a round without a dealing, and half the memory. Some targets are missed |
+| [browser.md](browser.md) | How a phone can take part | The same Go client, as 1.9 MB of WebAssembly |
+| [extension.md](extension.md) | How a browser stays in the crowd with no tab | The same client runs in a background page |
+| [packaged-page.md](packaged-page.md) | How a release gets the client for browsers | It carries it |
+| [door.md](door.md) | How any reader can join | From a newsroom's stock of invitations, up to a daily limit |
+| [records.md](records.md) | How rounds are published, read and withheld | A transparency log. A round verifies offline, even with a post erased |
+| [desk.md](desk.md) | Which engine a journalist's desk searches with | SQLite's FTS5, with pairs of words |
 
-**Names are those of their time.** Many in the code have since been [changed to standard ones](names.md), and commands and paths have moved: `lanternwall drill` is now `lanternwall-drill`. Older sections say "table" for a whole table.
+### Operators
+
+| file | the decision | the result |
+| --- | --- | --- |
+| [founding.md](founding.md) | How seven organisations set up, with no dealer | One call and one fingerprint: 24 commands in place of 39 |
+| [changing-servers.md](changing-servers.md) | How a server moves, or is replaced | Each signs its own addresses. Five can replace one, usually for one idle period |
+| [upgrading.md](upgrading.md) | How to change the rules without keeping the old ones | The old program ends its era, and the new one begins the next |
+
+### The code and its tests
+
+| file | the decision | the result |
+| --- | --- | --- |
+| [structure.md](structure.md) | How much code a source must trust | A small program of its own, a pure session, and parts whose use of each other runs one way |
+| [names.md](names.md) | Which words the code and the protocol use | The usual terms of Go and cryptography. Users keep their everyday words |
+| [testing.md](testing.md) | How to know that a test can fail | Drills under one checker, traitors, each defence taken out in turn, and five hostile readings |
+| [outside.md](outside.md) | Whether the promises hold for someone who did not write the code | Five faults were found and mended. On thin links, censors can still cost a client a round |
+| [baseline.md](baseline.md) | What later versions are measured against | Commit 22d7d86, where a client's traffic was 381 KB a round |
+| [earlier-benchmarks.md](earlier-benchmarks.md) | What 50,000 clients cost before dealings and batches | 7.8 KB a client, and 23 s of a server's CPU, in each round |
+| [measured-at-full-size.md](measured-at-full-size.md) | What dealings and batches cost with 50,000 clients | The targets for a client's bytes and a round's time were met. Those for CPU, memory and receipts were missed |
+
+## Checks and other notes
+
+- [attacking-the-programs.md](attacking-the-programs.md) searches real logs and disks for addresses and old secrets, and tries a stolen front.
+- [traps.md](traps.md) lists each attack on the obvious build, its test, and how that failed without the defence.
+- [reasons-in-a-round.md](reasons-in-a-round.md) says why each small rule of a round is as it is.
+- [repeated-checks.md](repeated-checks.md) has each run of the check of promises since the review, and what broke.
+- [promises-after-the-start-rule.md](promises-after-the-start-rule.md) has that check for the start rule and narrow claims.
+- [changed-tests.md](changed-tests.md) has a second reader's verdict on each test that changed with those bugs' fixes.
+- [scenarios.md](scenarios.md) maps the protocol's invariants to tests that name no message, and [flaky-tests.md](flaky-tests.md) says why some tests failed by chance.
+- [suspicions.md](suspicions.md) has what the review and the testers only suspected, and what came of each.
+- [cometbft-report.md](cometbft-report.md) is a draft, not yet sent, of what we found in CometBFT, for its maintainers.
+- [next.md](next.md) says what we would do next about replies to a source, longer posts, enrolment that a newsroom cannot link to a client, and attacks that watch who is present.
+
+## How to read a file
+
+It gives the result first, and then the problem, the options with their numbers, the choice, and the mistakes.
+Its "now" and its figures are of that moment, mostly on a shared and busy machine. Where two files disagree, the newer holds.
+
+Names are those of their time too. Many have since [changed](names.md), `lanternwall drill` is now `lanternwall-drill`, and older sections say "table" for a whole table.
 
 | name | what it means |
 | --- | --- |
@@ -52,282 +128,3 @@ The result at the top is what held before the review of b1f8cdc. Where a [bug](#
 | p50, p99 | The median, and the value that only the slowest 1% exceed |
 
 [The glossary](../docs/glossary.md) has the protocol's own words.
-
-## The decisions
-
-| file | the decision | the result |
-| --- | --- | --- |
-| [defence.md](defence.md) | How to find a client who sends noise | Proofs on secret shares, tested a bucket at a time. One culprit in 50,000 costs under 0.1 s of CPU |
-| [whole-tables.md](whole-tables.md) | The first design's pad, decoder, size and arithmetic | Ring-LWE, and a decoder in two steps. It works, at 283 KB a client and round |
-| [full-links.md](full-links.md) | What to do when whole tables fill the servers' links | Rules that took a round on slow links from 32 s to 1.5 s, and are no cure |
-| [factored-tables.md](factored-tables.md) | Sending only a table's two factors | A sixtieth of the bytes, and two fifths of a server's CPU. It is the default |
-| [narrow-claims.md](narrow-claims.md) | One small table for every crowd, which the servers widen | A claim of 600 bytes, and 9 to 14 µs of arithmetic for each client |
-| [narrow-kernels.md](narrow-kernels.md) | The inner loops of that arithmetic | Paths for GFNI and AVX2, within about a quarter of their rooflines |
-| [narrow-reveals.md](narrow-reveals.md) | How large product shares travel, and when a check begins | They are pulled, in a window. A check runs only when it is needed |
-| [narrow-ledger.md](narrow-ledger.md) | When terms are made, now that a flood can make a round late | When the round two before is final |
-| [upgrading.md](upgrading.md) | How to change the rules without keeping the old ones | The old program ends its era, and the new one begins the next |
-| [sealing.md](sealing.md) | How a client's secrets reach the servers, and are erased | Sealed once in ten rounds, which gives 4.7 KB a round |
-| [uploading.md](uploading.md) | Where a client uploads, and when it tries elsewhere | Once, through an entry. Sending directly and a later cut-off were built, and lost |
-| [outbox.md](outbox.md) | How to queue, retry, cancel and settle a post unseen | Traffic and writes are the same with a post and without. About 3 KB a round come down |
-| [browser.md](browser.md) | How a phone can take part | The same Go client, as 1.9 MB of WebAssembly |
-| [ordering.md](ordering.md) | How seven servers agree on one log | CometBFT's consensus without its node, and five added rules, so that two liars can only slow it |
-| [ledger.md](ledger.md) | What the servers work out from that log | Replays change nothing, a stall aborts its round, and members' numbers are lent |
-| [round.md](round.md) | The shape of a server's round | One pure package, which a seeded simulation runs as it is shipped |
-| [void.md](void.md) | How to end a round that cannot be opened | Five operators void it, and the log prevents a fork. Each round takes 0.3 s longer |
-| [budgets.md](budgets.md) | How much a stranger, a member or a liar can cost | 1,000 strangers take 87 MB, and two liars 2.6 times a quiet round's CPU |
-| [records.md](records.md) | How rounds are published, read and withheld | A transparency log. A round verifies offline, even with a post erased |
-| [founding.md](founding.md) | How seven organisations set up, with no dealer | One call and one fingerprint: 24 commands in place of 39 |
-| [changing-servers.md](changing-servers.md) | How a server moves, or is replaced | Each signs its own addresses. Five can replace one, usually for one idle period |
-| [structure.md](structure.md) | How much code a source must trust | A small program of its own, a pure session, and parts whose use of each other runs one way |
-| [names.md](names.md) | Which words the code and the protocol use | The usual terms of Go and cryptography. Users keep their everyday words |
-| [testing.md](testing.md) | How to know that a test can fail | Drills under one checker, traitors, each defence taken out in turn, and five hostile readings |
-| [outside.md](outside.md) | Whether the promises hold for someone who did not write the code | Five faults were found and mended. On thin links, censors can still cost a client a round |
-| [baseline.md](baseline.md) | What later versions are measured against | Commit 22d7d86. A client's traffic has since fallen from 381 KB a round to 4.9 |
-
-These files are not decisions, and nor are [the bugs](#the-bugs):
-
-- [traps.md](traps.md) lists each attack on the obvious build, its test, and how that failed without the defence.
-- [repeated-checks.md](repeated-checks.md) has each run of the check of promises since the review, and what broke.
-- [promises-after-the-start-rule.md](promises-after-the-start-rule.md) has that check for the start rule and narrow claims.
-- [changed-tests.md](changed-tests.md) has a second reader's verdict on each test that changed with those bugs' fixes.
-- [scenarios.md](scenarios.md) maps the protocol's invariants to tests that name no message, and [flaky-tests.md](flaky-tests.md) says why some tests failed by chance.
-- [suspicions.md](suspicions.md) has what the review and the testers only suspected, and what came of each.
-- [cometbft-report.md](cometbft-report.md) is a draft, not yet sent, of what we found in CometBFT, for its maintainers.
-- [next.md](next.md) says what we would do next about replies to a source, longer posts, enrolment that a newsroom cannot link to a client, and attacks that watch who is present.
-
-## The bugs
-
-A review of commit b1f8cdc found 48 bugs, and numbered them. Higher numbers were found while those were mended.
-Each file says how the bug showed, its cause, the fix, its cost and its test. A number without a file is unused. [The README](../README.md#known-issues) lists what is open.
-
-| bug | what happened |
-| --- | --- |
-| [1](bug-01-restart-fork.md) | A plain restart lost a lock, and two liars then forked the log |
-| [2](bug-02-second-history.md) | Servers with empty or old disks signed a second bulletin |
-| [3](bug-03-long-height.md) | A restart in a long height deleted a server's votes |
-| [4](bug-04-lost-votes.md) | A wiped server voted again on a block that the others could decide alone |
-| [5](bug-05-stale-answers.md) | A server answered readers before it had caught up |
-| [6](bug-06-old-folder.md) | A client whose folder was restored or copied published a post twice |
-| [7](bug-07-folder-damage.md) | Damage to a client's folder went unnoticed |
-| [8](bug-08-era-file.md) | One damaged bit in era.toml erased a server's sound keys, seeds and votes |
-| [9](bug-09-unsound-reading.md) | `verify` passed an altered file, and `read` passed over a fork |
-| [10](bug-10-folder-syncs.md) | Some names were relied on before they were synced |
-| [11](bug-11-bisection.md) | Two servers could name a sender while a third was down |
-| [12](bug-12-forked-coin.md) | One server on a forked ledger gave two liars every sender of a round |
-| [13](bug-13-voided-post.md) | Sending a voided round's post again could name its sender |
-| [14](bug-14-retry-round.md) | Whoever timed a record chose the round of a retry |
-| [15](bug-15-far-expiry.md) | One server's vote could end `status` and all voting |
-| [16](bug-16-key-updates.md) | A liar or a few members could use up a server's processor below the level of messages |
-| [17](bug-17-slow-subscriber.md) | A peer that read slowly kept published rounds, and their seeds, in memory |
-| [18](bug-18-forward-budget.md) | Colluding members could use up an honest entry's forwards |
-| [19](bug-19-herding.md) | One liar had a client demote all five honest servers |
-| [20](bug-20-tab-crash.md) | One lying server could crash a browser's tab |
-| [21](bug-21-unread-replies.md) | One address could keep rounds from readers, and one liar could then hide a post |
-| [22](bug-22-web-overload.md) | One address could shut the API, and odd posts took the site over its budget |
-| [23](bug-23-retired-keys.md) | A retired server kept its keys, and said that it had overwritten them |
-| [24](bug-24-source-traces.md) | A source left four kinds of trace |
-| [25](bug-25-checker-allowances.md) | The drill's checker passed histories that break a promise |
-| [26](bug-26-collapse.md) | Servers that were short of CPU collapsed |
-| [27](bug-27-thin-round.md) | A round was published with a fraction of its crowd |
-| [28](bug-28-keyless-serving.md) | A rebuilt server said `serving` while it could open no submission |
-| [29](bug-29-own-offers.md) | A client on a slow line was kept out of every round by its own offers |
-| [30](bug-30-kept-out.md) | Two censors kept chosen clients out of a round |
-| [31](bug-31-clock-jump.md) | Clocks that were ahead for seconds stopped the bulletin until that time came |
-| [32](bug-32-withheld-halt.md) | Withholding a post of the newest round could halt the bulletin |
-| [33](bug-33-two-disks.md) | With two sound disks left, the log never came back |
-| [34](bug-34-overfill.md) | Members could overfill a factored table, and narrow down a sender |
-| [35](bug-35-whole-jam.md) | With whole tables, 861 members stop every post for good |
-| [36](bug-36-paused-clock.md) | After its machine was paused, a client said "Connected" and never took part again |
-| [37](bug-37-page-after-sleep.md) | After sleep, the page said that Lanternwall had stopped |
-| [38](bug-38-sent-shown-waiting.md) | After a restart, a post that had left was shown as waiting |
-| [39](bug-39-suspended-unsettled.md) | A suspended or removed member never learned what became of its post |
-| [40](bug-40-cancel-blocked.md) | A frozen terminal kept a post from being cancelled, and `post` could wait for ever |
-| [41](bug-41-partial-round.md) | A reader's page showed part of a round, and a client said "stalled" for old trouble |
-| [42](bug-42-slow-reader.md) | A reader on a slow line failed or hung |
-| [43](bug-43-client-stuck.md) | A client leaked sockets, and could be stuck on old addresses or an old key |
-| [44](bug-44-damaged-file.md) | One damaged file kept a server down, and a damaged old round was never fetched again |
-| [45](bug-45-false-status.md) | `status` said three things that were false |
-| [46](bug-46-withheld-record.md) | A withheld text was not overwritten in the unsigned record |
-| [47](bug-47-search-case.md) | Search missed some Greek and Turkish words |
-| [48](bug-48-vote-void-failure.md) | Two tests failed once at `vote void`, and the error hid its cause |
-| [49](bug-49-serving-after-partition.md) | A server said `serving` on old blocks, after a partition |
-| [50](bug-50-damaged-vote.md) | A damaged vote passed for a torn end |
-| [51](bug-51-versions.md) | Programs with different rules would have disagreed in silence |
-| [52](bug-52-head-in-offer.md) | A client sent a head between an offer and its body |
-| [53](bug-53-votes-cut-short.md) | A file of votes that was cut short passed for a power cut |
-| [54](bug-54-snapshot-of-a-fork.md) | A snapshot of a second history replaced a true ledger |
-| [55](bug-55-late-after-power-cut.md) | After a power cut with one server silent, the others are two periods late |
-| [58](bug-58-receipt-unsaved.md) | A server that could not write still signed receipts |
-| [66](bug-66-hanging-source.md) | One hanging source kept a mirror at 503 |
-| [67](bug-67-rebinding.md) | A web page could read the private port through an operator's browser |
-| [68](bug-68-kept-failure.md) | One failed read kept a recent round from clients |
-| [74](bug-74-shutdown-cancels.md) | A shutdown erased a post that was called `queued` |
-| [75](bug-75-mirrors-vouch.md) | Mirrors that named each other called an old round the newest |
-| [76](bug-76-last-copy.md) | Rebuilding by the guide lost a text that two servers had never withheld |
-| [77](bug-77-withhold-between-eras.md) | `withhold` during a change of era ended the server |
-| [78](bug-78-full-disk-between-eras.md) | A disk that was full during a change of era left its operator unable to vote |
-| [79](bug-79-review-interrupted.md) | `post --kept` said "nothing was changed" after it had sent a post |
-| [80](bug-80-planted-audit.md) | Statements planted before an upgrade could split the ledger |
-| [81](bug-81-restored-after-upgrade.md) | A folder restored after the upgrade published its post twice |
-| [82](bug-82-deleted-outbox.md) | A deleted outbox was taken for a copied folder |
-| [83](bug-83-reader-gap.md) | A reader's page lacked the rounds that it had missed, and named no gap |
-| [84](bug-84-withheld-list-cut.md) | A list of withheld posts that was cut short brought posts back |
-| [85](bug-85-fuller-copy.md) | A reader kept a notice after it had a fuller copy of the round |
-| [86](bug-86-live-page.md) | An open page called old rounds the newest while its server was behind |
-| [87](bug-87-mirror-moves.md) | A mirror forgot the servers that had moved |
-| [88](bug-88-other-port.md) | `status` said "All is well" of a server that listened on another port than it announced |
-| [89](bug-89-vote-renewal.md) | `vote` implied that voting again renews a vote |
-| [90](bug-90-mended-away.md) | A few seconds of read errors made the repair erase sound rounds |
-| [93](bug-93-drip-after-outage.md) | One liar that dripped stopped `read` for good after a short outage |
-| [94](bug-94-largest-reply.md) | Two unread replies kept a larger one from other addresses |
-| [95](bug-95-web-memory.md) | Odd posts and many idle readers together take the web just over its budget |
-| [96](bug-96-earlier-mark.md) | After an upgrade, one missing server stopped the other six |
-| [97](bug-97-planted-clock-vote.md) | Two liars could keep upgraded ledgers different for ever |
-| [99](bug-99-id-on-the-page.md) | The page kept an ID that showed which post was its owner's |
-| [100](bug-100-browser-uploads.md) | A flood of requests from a browser's address kept it out of rounds |
-| [102](bug-102-lost-forwards.md) | Lost forwards thinned a round for which all seven vouched |
-| [103](bug-103-thin-by-steps.md) | One thin round in five kept the rule on fallen crowds from applying |
-| [105](bug-105-short-silence.md) | Two obstructing servers aborted a round that had everyone |
-| [106](bug-106-short-period.md) | At a period of 5 s, two liars abort rounds |
-| [108](bug-108-busy-source.md) | A follower of named sources took a notice while another source was busy |
-| [109](bug-109-large-rounds.md) | Very large rounds took the web over its budget |
-| [110](bug-110-shared-address.md) | An attacker who shares a reader's address can still hinder that reader |
-| [111](bug-111-late-cancel.md) | The page offered a Cancel that could not work |
-| [112](bug-112-endless-steps.md) | `post` lost sight of a post that was retried for days |
-| [113](bug-113-small-clock-errors.md) | Small errors of a client's clock were not corrected |
-| [114](bug-114-kept-answers.md) | `post --kept` dropped the answers after one that failed |
-| [115](bug-115-stale-backoff.md) | A round that already lacked a text waited an hour to be mended |
-| [119](bug-119-round-of-the-upgrade.md) | A folder restored in the round of the upgrade published its post twice |
-| [120](bug-120-early-copy.md) | An early copy of a new outbox published its post twice |
-| [121](bug-121-before-first-audit.md) | A folder restored before the first audit published its post twice |
-| [127](bug-127-lone-member.md) | Two liars and one member could abort every second round |
-| [128](bug-128-late-silence.md) | Client ports that go silent within a round thinned it |
-| [129](bug-129-censored-crowd.md) | Two censors beside a server that was down could thin a round |
-| [135](bug-135-early-close.md) | Two hostile proposers could move the deadline 4 s earlier |
-| [140](bug-140-memory.md) | A server outgrew the 8 GB that the guide asks for |
-| [141](bug-141-two-headers.md) | A restart could lose the seeds of a client that sent two headers |
-| [142](bug-142-lapsed-budget.md) | Excluded members could get a reader disconnected |
-| [143](bug-143-entry-burst.md) | A burst of members at one entry can abort a round |
-| [145](bug-145-unaware-server.md) | Two censors could thin a round beside a server that did not know that it missed uploads |
-| [150](bug-150-copies-in-turn.md) | Two copies of a folder published a post in two rounds in a row |
-| [151](bug-151-dead-feed.md) | A round waited for a dead connection behind a proxy |
-| [152](bug-152-lapsed-votes.md) | Votes that had lapsed counted again when the time was set back |
-| [153](bug-153-founding-race.md) | A founding could leave two honest servers out of its first rounds |
-| [155](bug-155-forgotten-rounds.md) | A start overwrote sound rounds that it could not find or read |
-| [156](bug-156-cancel-offline.md) | A post that was cancelled without a line was published |
-| [157](bug-157-unwritten-rounds.md) | A reader's page lacked rounds that were never written, and named no gap |
-| [158](bug-158-foreign-404.md) | A proxy's own 404 passed for an empty bulletin |
-| [159](bug-159-silent-front-page.md) | An open front page called old rounds the newest while its server was silent |
-| [160](bug-160-erased-neighbours.md) | Erasing one round during read errors erased the rest of the archive |
-| [161](bug-161-deaf-server.md) | All seven said "All is well" while nobody could connect to server 1 |
-| [162](bug-162-list-between-eras.md) | A damaged list of withheld posts went unreported, and stopped the server at a change of era |
-| [163](bug-163-rival-motions.md) | `vote` promised a week to votes that another motion can end |
-| [164](bug-164-dropped-searches.md) | One server could hide posts from a reader who came back |
-| [165](bug-165-stale-notice.md) | An open page kept a notice after its client had the text |
-| [166](bug-166-damaged-leaf.md) | One flipped bit made an honest server vote a false verdict |
-| [167](bug-167-unopened-mark.md) | A mark that could not be opened was taken for damaged |
-| [170](bug-170-moved-past-each-other.md) | A server that moved from an old backup never came back |
-| [171](bug-171-move-drops-archive.md) | Moving by the guide destroyed the last copy of a text |
-| [172](bug-172-waiting-for-full-disk.md) | A rebuilt server waited eight periods for a peer with a full disk |
-| [175](bug-175-erased-unread.md) | Withholding one post during read errors erased the other texts of its round |
-| [176](bug-176-cancelled-copy.md) | A restored folder said that a published post would never be published |
-| [177](bug-177-lost-page.md) | A damaged file of a reader's posts left a hole that the page did not name |
-| [178](bug-178-broken-character.md) | `verify` accepted a round whose text had been altered to a broken character |
-| [179](bug-179-older-identity.md) | Putting back an older `identity` file forgot the proxy |
-| [180](bug-180-copies-beside-absent.md) | Two liars beside an absent server could publish a copied folder's post twice |
-| [181](bug-181-one-lost-push.md) | One lost forward let two liars and a member have a round given up |
-| [182](bug-182-admitted-ahead.md) | One liar could publish a copied folder's post twice |
-| [185](bug-185-no-files-between-eras.md) | A server that ran out of open files during a change of era exited |
-| [186](bug-186-opener-chose-short-period.md) | A dishonest opener could found a federation with too short a period |
-| [190](bug-190-trail-of-another-era.md) | An earlier era's trail stopped an honest server as forked |
-| [195](bug-195-unnamed-header.md) | A copy that did not know its last header published a post twice |
-| [196](bug-196-erased-aside.md) | A change of era erased a ledger that was set aside |
-| [197](bug-197-copies-beside-absent.md) | Liars beside absent servers can get two copies admitted in turn |
-| [200](bug-200-silence-after-outage.md) | Silent client ports thin the round after an outage |
-| [205](bug-205-index-and-round.md) | A lost index and one damaged round cost the texts of all later rounds |
-| [206](bug-206-unknown-gaps.md) | A round that was unreadable at a start never asked for its missing texts |
-| [207](bug-207-withheld-from-memory.md) | A post that was withheld during read errors could still be sent from memory |
-| [208](bug-208-advice-to-give-up.md) | A server that could not read its archive advised giving it up |
-| [209](bug-209-short-index-unread.md) | A read error at a start gave up the rounds beyond a short index |
-| [210](bug-210-forgotten-admissions.md) | A restart let liars publish a copied folder's post twice |
-| [211](bug-211-broken-link.md) | A link that stays broken lets two liars and a member have a round given up |
-| [212](bug-212-unnoticed-loss.md) | Two censors can thin a round if forwards are lost and too few servers notice |
-| [215](bug-215-cpu-without-files.md) | A process with no files left misread its CPU time |
-| [220](bug-220-archive-of-a-later-era.md) | A start with an old federation file overwrote the rounds of later eras |
-| [221](bug-221-cancel-in-a-restored-folder.md) | A restored folder promised too much before it had reached the servers |
-| [222](bug-222-requests-at-a-change-of-era.md) | `join` and `newsroom cancel` failed at a change of era |
-| [223](bug-223-split-votes-at-an-upgrade.md) | An upgrade could split the votes on a thin round |
-| [224](bug-224-slow-clock-named-absent.md) | A pause and a slow clock got an honest server named as absent |
-| [225](bug-225-growing-crowd.md) | A crowd that grows slowly points to the sender of an old post |
-| [226](bug-226-seized-key.md) | A seized key can prove who sent a voided post again |
-| [240](bug-240-damaged-index-entry.md) | A damaged index entry cost the last copy of a text |
-| [241](bug-241-mirror-without-a-text.md) | A mirror said that it had every round while it lacked a text |
-| [242](bug-242-replacing-lost-a-text.md) | Replacing a server by the guide lost the last copy of a text |
-| [243](bug-243-disk-error-between-eras.md) | A passing disk error at a change of era ended the server |
-| [244](bug-244-withhold-advised-deleting.md) | `withhold` advised deleting the archive after a passing disk error |
-| [245](bug-245-unread-text-called-erased.md) | `withhold` called a text erased that the disk could not read |
-| [250](bug-250-unsaved-looks-safe.md) | The page stopped saying "Saving…" before a post was saved |
-| [251](bug-251-cancel-after-sleep.md) | A post that was cancelled just after a sleep was published |
-| [252](bug-252-cancel-on-a-full-disk.md) | On a full disk, `post --cancel` said that no post was waiting |
-| [253](bug-253-clock-set-back.md) | Putting wrong clocks right could stop the log for as long as they had been wrong |
-| [254](bug-254-clock-and-certificate.md) | Over HTTPS, a wrong clock kept a client out for good |
-| [255](bug-255-proxy-page.md) | An open front page took a proxy's page for news |
-| [256](bug-256-clock-set-forward.md) | Setting the servers' clocks forward published a thin round |
-| [257](bug-257-moves-after-an-outage.md) | A reader lost servers that moved within ten minutes of an outage |
-| [258](bug-258-audited-at-shutdown.md) | A server that was stopping could audit a round that repeats a post |
-| [259](bug-259-restored-folder-test.md) | A test took a recognised post for a repeated one |
-| [260](bug-260-false-fork-after-an-upgrade.md) | A server that was away over an upgrade stopped for a second history that did not exist |
-| [265](bug-265-rounds-after-a-rotted-one.md) | Withholding one post erased the sound rounds before it |
-| [266](bug-266-unread-recent-file.md) | One read error at a start erased a reader's kept posts |
-| [267](bug-267-mirror-after-sleep.md) | After its machine slept, a mirror called a published round unpublished |
-| [268](bug-268-searches-after-a-restart.md) | A restart left a reader with notices for good |
-| [269](bug-269-log-of-an-earlier-era.md) | An earlier era's copy of `data/` kept a server from starting |
-| [273](bug-273-second-clock-step.md) | A second step of the servers' clocks published thin rounds |
-| [274](bug-274-contribution-as-copy.md) | One liar's contribution could have a round given up after a restart |
-| [278](bug-278-moves-during-outage.md) | A reader lost servers that moved during an outage |
-| [283](bug-283-failed-sync-taken-for-saved.md) | A round whose sync had failed was taken for saved |
-| [284](bug-284-erased-only-in-the-cache.md) | `withhold` called a text erased that only the cache had lost |
-| [285](bug-285-lost-votes-forgotten-at-an-era.md) | A disk error at a change of era made a server forget that it had lost votes |
-| [286](bug-286-index-read-twice.md) | An index that came back could have a sound round overwritten |
-| [287](bug-287-stale-vote.md) | After a short pause, `vote` said that there was nothing to vote on |
-| [292](bug-292-erasing-through-a-link.md) | A change of era emptied the folder that a linked log was in |
-| [293](bug-293-stale-vote-called-cast.md) | After a short pause, `vote` said that a vote was cast, and sent none |
-| [296](bug-296-reply-from-a-page-that-left.md) | A browser test failed when its page left before replying |
-| [300](bug-300-start-by-timer.md) | A timer let old disks begin a second bulletin |
-| [301](bug-301-imitated-round.md) | An imitated round can refuse a start |
-| [310](bug-310-needed-lost-vote.md) | A needed server contradicted a vote that it had lost |
-| [315](bug-315-ask-after-the-question.md) | A server that was paused denied a published round |
-| [316](bug-316-admissions-checksum.md) | A damaged `before` file could let a post come out twice |
-| [317](bug-317-kill-after-failed-sync.md) | A kill just after a failed sync left lost bytes in the cache |
-| [318](bug-318-failed-overwrite.md) | A retired server said "overwritten" after the overwriting had failed |
-| [325](bug-325-restored-withholding.md) | A restored server served a post that it had withheld |
-| [326](bug-326-withheld-list-and-feed.md) | A withheld post came back through a broken link, and stayed in feed readers |
-| [327](bug-327-hundred-gaps.md) | "All is well" looked at only 100 gaps |
-| [328](bug-328-whole-overfill.md) | Whole tables: overfilling counts waiting posts, and founders were not told |
-| [335](bug-335-lost-changes.md) | A cancelled post came out after `changes` was deleted |
-| [336](bug-336-time-to-cancel.md) | Closing the tab undid a Cancel, and the post left at once |
-| [337](bug-337-salt.md) | A salt keeps a seized key from proving who sent a post |
-| [338](bug-338-missed-rounds.md) | A post is kept once its client has missed 20 rounds |
-| [339](bug-339-nothing-had-left.md) | Offline, the client said "Connected", and then that the post had left |
-| [340](bug-340-converted-outbox.md) | After an upgrade, a post was blamed on a copy that did not exist |
-| [350](bug-350-timed-drawing.md) | An entry could time the page's drawing |
-| [351](bug-351-tab-closed-while-saving.md) | Closing the tab lost a post without a word |
-| [352](bug-352-marks-on-the-page.md) | The page published invisible marks |
-| [353](bug-353-frozen-page.md) | A page that had been frozen showed a hole without naming it |
-| [354](bug-354-browser-cannot-join.md) | A browser that could not join blamed the connection |
-| [360](bug-360-pasted-lines.md) | A paste at a prompt was cut at its first line |
-| [361](bug-361-invisible-marks.md) | Marks that nobody sees were published |
-| [362](bug-362-text-as-bytes.md) | Searches and passphrases compared bytes |
-| [363](bug-363-proxy-ignored.md) | A proxy setting could be passed over |
-| [364](bug-364-saved-and-pasted-input.md) | Files and invitations were not read as people save and paste them |
-| [365](bug-365-linked-identity.md) | Locking a folder left the key at a link's target |
-| [366](bug-366-retry-after.md) | A reader ignored Retry-After |
-| [380](bug-380-blocked-log.md) | A log that nobody read froze a server |
-| [381](bug-381-settings-errors.md) | Settings that could not work were accepted, or badly explained |
-| [382](bug-382-acme-rate-limit.md) | An authority's refusal was sat out in silence |
-| [383](bug-383-browsers-rules.md) | The site overlooked two rules of browsers |
-| [384](bug-384-front-page-in-a-stall.md) | In a stall the front page was an error |
-| [385](bug-385-web-budget.md) | A full web port had no budget, and its tests had stopped measuring posts |
-| [386](bug-386-unlisted-bugs.md) | Five open bugs were missing from the known issues |
-| [387](bug-387-https-test-race.md) | The test of HTTPS raced the federation's first open round |
-| [400](bug-400-word-and-archive.md) | A waiting server refused the true newest round |

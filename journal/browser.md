@@ -34,7 +34,7 @@ internal packages to maintain, and uploads leave on time without it. So the page
 own, because the library's brings net/http. Leaving out Go's dialler paid for the page's logic.
 
 Brotli's level 11 took 58 s on a busy machine, level 10 took 37 s for 2% more bytes, and level 9 took 9 s for 15% more, which does not fit. We used 10, until Unicode's tables for hidden marks and passphrases took a first load to 2.03 MB. Level 11 then saved 67 KB, in 31 s against 18 s, and we use it. The demo, on one machine, does not compress.
-Gzip cannot reach 2 MB, so a host must serve the `.br` file. What is left is mostly Go's runtime, TLS, X.509 and the TOML library. A test holds the limit, with about 2% to spare. The next to go would be package regexp, whose code is 59 KB under gzip, for two patterns.
+Gzip cannot reach 2 MB, so a host must serve the `.br` file. What is left is mostly Go's runtime, TLS, X.509 and the TOML library. A test holds the limit, with about 2% to spare. Long rounds took a first load to 2,001,998 bytes, so package regexp went: it served two patterns, which a test now holds the grammar to. That saved 70 KB.
 
 We did not build a client in JavaScript. Its primitives are 24 KB, but it would be a second copy of every rule about timing and resending.
 
@@ -43,6 +43,8 @@ We did not build a client in JavaScript. Its primitives are 24 KB, but it would 
 Browsers slow the timers of hidden tabs, and someone who is writing has the tab in front. A client that ran in the page would therefore show who is writing.
 In Chromium a hidden page's timer was 766 ms late at the median, and 59 s late at worst. The worker's uploads were 3 ms late at the median, hidden or not
 ([the figures](../docs/browser.md#what-the-network-sees)). Automated browsers turn this slowing off by default. So the measurement turns it back on, and runs a timer in the page to show that it is on.
+
+Earlier runs, with a larger upload of about 2,270 bytes, had medians of 2.5 to 7 ms from the moment to the first byte, and a worst of 230 ms.
 
 ## The folder, and the passphrase
 

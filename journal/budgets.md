@@ -198,7 +198,7 @@ What somebody with a key can cost a server.
 **Two liars now cost an honest server 2.6 times the CPU and 1.2 times the memory of a quiet round. Before, it was 8.2 and 8.8 times.** The aim was three.
 The mean meets it, and so does every server's mean. The worst single round does not: 3.4 times, in the period in which the attack begins.
 With all the budgets together, on slower machines with twice the cores, the mean was 2.3 times and the worst round 2.7. A quiet round costs more there, which flatters the ratio.
-[The benchmarks](../docs/benchmarks.md#what-two-liars-cost-the-others) have the table.
+[The earlier benchmarks](earlier-benchmarks.md#what-two-liars-cost-the-others) have the table.
 
 ### What a peer could ask for
 

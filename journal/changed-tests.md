@@ -20,7 +20,7 @@ Two tests were weaker without need, and are strict again. Others are weaker beca
 | CI's race step has the simulation's random schedules, and not its scripts | A race that only a script reaches is no longer looked for. The scheduler runs one task at a time, so only goroutines inside a task could have one. `.ci/run race` alone now leaves out the client: that is in `virtual_races`. | The server's tests have voiding and both kinds of table, with real goroutines. |
 | `TestDemoFromPostToMirror` | An altered round may now be called `cannot be checked`. Its hostile text goes past `post`. | The command must still fail, and say not to rely on the round. |
 | `FuzzParseInvitation`, `FuzzPlain` | They allow text round an invitation, and direction marks in right-to-left text. | Those are the new rules. |
-| `TestAPortFullOfUnreadRepliesKeepsTheWebInItsBudget` | Its limit went from 100 MB to 200 MB, and it lost its mark. It takes 141 MB, so it would still fail the old limit. The three tests of hostile texts now measure a mirror, and no server. | Nothing. [The budget was raised](bug-385-web-budget.md), and the threat model says so. They do now check that posts are served. |
+| `TestAPortFullOfUnreadRepliesKeepsTheWebInItsBudget` | Its limit went from 100 MB to 200 MB, and it lost its mark. It takes 141 MB, so it would still fail the old limit. The three tests of hostile texts now measure a mirror, and no server. | Nothing. [The budget was raised](bugs/bug-385-web-budget.md), and the threat model says so. They do now check that posts are served. |
 | `TestASiteThatIsNotUpToDateCallsNothingNewestOrMissing` | The front page and search may answer in doubt. | They then have a notice, and call nothing the newest. The API and the feed still answer 503. |
 | `TestTheReadmeListsExactlyTheMarkedBugs` | A mark may now be named under the limits. | Each mark still needs its line. |
 
@@ -30,7 +30,7 @@ Two tests were weaker without need, and are strict again. Others are weaker beca
 | --- | --- |
 | The log's test cluster gives the word | As strict. It does so only for `missing`, while a server is stopped. That cluster had a patience of zero, which was the same. Tests with a longer one now set `noOperators`, or wait for another cause. |
 | The server's test cluster gives the word | As strict. It stands in for the timer, and only for stopped servers. A run with a line for each word showed only the cause `missing`, each time with one or two stopped. `TestOldDisksDoNotBeginASecondBulletin` gets the word too, so it relies on marks alone. The word for `votes` could hide a useless copy of the votes, but `TestANeededServerAsksForTheWordOnlyWithoutItsVotes` has no such operator. |
-| The same cluster's operator | It takes the round from the waiting server, so it could not see [bug 400](bug-400-word-and-archive.md). That bug's tests take it from outside. |
+| The same cluster's operator | It takes the round from the waiting server, so it could not see [bug 400](bugs/bug-400-word-and-archive.md). That bug's tests take it from outside. |
 | `fresh_answers` | Stricter. It allows nothing, and every answer is recorded. The fixture "a little late" was valid only by the allowance. "After a wipe" names round 6, which is the newest at that time. |
 | `stale_test.go`, deleted | As strict for "nothing to vote on", which `TestAServerAsksAfterTheQuestion` has with real servers. "A vote is cast" has no test of its own now. Both read the one status that `findVoter` confirms. |
 | `asleep_test.go`, deleted | Stricter. A mirror keeps no age. `TestAMirrorAsksAfterTheQuestion` replaces it, and the circle's test no longer waits before it asks. |

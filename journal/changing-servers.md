@@ -1,7 +1,7 @@
 # Moving a server, and replacing one
 
 **Each server signs its own addresses, with a version.** The log carries a move to every server, and each server passes it on to its clients. So a server can move, and nobody else can say where it is.
-The rules are in the protocol, under [Addresses](../docs/protocol.md#addresses) and [Moving](../docs/protocol.md#moving).
+The rules are in the protocol, under [Addresses](../docs/protocol/federation.md#addresses) and [Moving](../docs/protocol/federation.md#moving).
 
 **Five operators can replace a server without starting a new bulletin.** The servers finish every round, sign the change, and start a new *era* with the same members and archive.
 That usually costs one idle period, and each client about 11 KB up and 32 KB down. Retired keys can still forge a future for someone who knows no later era, so they are overwritten.

@@ -167,7 +167,7 @@ The tests on real servers passed alone and then ran out of open files together: 
 ## What the ledger does for factored tables
 
 Factored tables asked four things of the federation and its ledger: a choice of table, a rule for the width, seeds from the servers
-themselves, and an order for the hashes of the servers' points. The rules are in [the protocol](../docs/protocol.md#the-ledger). This
+themselves, and an order for the hashes of the servers' points. The rules are in [the protocol](../docs/protocol/ledger.md#the-ledger). This
 section says which choices were open, and why we took the ones we did. The other options were weighed on paper, unless a test is named.
 
 ### The choice of table
@@ -281,7 +281,7 @@ Bitmaps for holdings were the next idea, and [lost](uploading.md#a-later-cut-off
 
 ## Overload
 
-This was [mended later](bug-26-collapse.md), and `slow_log` was removed.
+This was [mended later](bugs/bug-26-collapse.md), and `slow_log` was removed.
 
 Some runs collapsed, and did not recover. One had 10,000 clients and all seven servers on one 8-core machine. The other had 50,000 clients at a
 period of 6 s, with the clients' machines at 97% of their CPU. A client that waits too long turns to another server, and each handshake costs

@@ -17,7 +17,7 @@ On starved cores, attempts fail until the timeouts have outgrown the delay, and 
 
 **_floods_ has a limit that leaves no room.** It allows 2/7 of 300 clients, or 85, to miss a round: those whose entry is one of the two flooders.
 But each client draws its entry at random. So 85.7 is the *mean* of their number, with a deviation of 7.8. Whenever each of them loses one round, as the test's comment allows, it fails half the time.
-It usually passes because only up to 40 do. [On busy cores 86 did](bug-25-checker-allowances.md).
+It usually passes because only up to 40 do. [On busy cores 86 did](bugs/bug-25-checker-allowances.md).
 *Read only. Not mended.* The right rule is for each client: it may miss one round, if its entry flooded. The swarm does not record entries yet. A larger number would only be weaker.
 
 **_starved_ and `no_thin_round`: the checker demands more than the protocol gives.** The checker wants three quarters of *all* clients in a published round. The protocol differs in three ways:
@@ -26,7 +26,7 @@ It usually passes because only up to 40 do. [On busy cores 86 did](bug-25-checke
 - It aborts for a fallen crowd at most three times in 21 rounds. The drill squeezes its clients for exactly three. One more, from an earlier squeeze or a slow recovery, is published thin.
 - It cannot tell a client that is short of CPU from one that has left.
 
-*Read only; no such failure is on record. Not mended.* It is the known issue `slow-clients`. The 4,000 clients of one process also [run out of files](bug-26-collapse.md), which real ones would not.
+*Read only; no such failure is on record. Not mended.* It is the known issue `slow-clients`. The 4,000 clients of one process also [run out of files](bugs/bug-26-collapse.md), which real ones would not.
 
 **_deadlock_ (`long-silence`).** The log stood still for 8 s, though two liars can cost it only about 4 s. So honest attempts failed too. Each needs all five honest servers within a timeout that is only 50 ms longer than the drill's round trip at first.
 We tried to repeat that in virtual time, with the drill's three pairs of obstructors and its round trip of 150 ms, for three minutes each. The status of one server was read ten times a second.
@@ -48,14 +48,14 @@ Only for *cabal* is want of CPU shown: it passed on 24 free cores. *Hearsay* fai
 
 | test | cause | confirmed |
 | --- | --- | --- |
-| `TestInBrowsers` | [It demanded a script's reply from a page that had left](bug-296-reply-from-a-page-that-left.md). A later case, in which a reopened tab had to cancel before its time ran out, now has a test with a period of an hour | from the error's text; the race was not repeated |
-| `TestWithRealServers` | [It took a post that the client had recognised for a repeated one](bug-259-restored-folder-test.md) | then, in 151 runs. `TestRestoredFoldersRepeatNoPost` now judges the same by the bulletin |
-| `TestAServerThatAwaitsARoundCanVote` | [Its peers' reports went stale between a question and the vote](bug-05-stale-answers.md) | then, by stopping the process |
-| `TestALostSeed`, `TestFalseHashesAndALostKey` | [One unanswered question ended `vote void`](bug-48-vote-void-failure.md), at a load of 115 | only that this gives the same error. It has not come again, and nothing is left to mark |
+| `TestInBrowsers` | [It demanded a script's reply from a page that had left](bugs/bug-296-reply-from-a-page-that-left.md). A later case, in which a reopened tab had to cancel before its time ran out, now has a test with a period of an hour | from the error's text; the race was not repeated |
+| `TestWithRealServers` | [It took a post that the client had recognised for a repeated one](bugs/bug-259-restored-folder-test.md) | then, in 151 runs. `TestRestoredFoldersRepeatNoPost` now judges the same by the bulletin |
+| `TestAServerThatAwaitsARoundCanVote` | [Its peers' reports went stale between a question and the vote](bugs/bug-05-stale-answers.md) | then, by stopping the process |
+| `TestALostSeed`, `TestFalseHashesAndALostKey` | [One unanswered question ended `vote void`](bugs/bug-48-vote-void-failure.md), at a load of 115 | only that this gives the same error. It has not come again, and nothing is left to mark |
 
 ## Marks that hide failures
 
 `TestSprint` and `TestAPortFullOfUnreadRepliesKeepsTheWebInItsBudget` are not flaky tests, but tests of open bugs. The first has a period that no real federation can choose.
-The second misses its budget of 100 MB [because connections take 66 MB before any reply](bug-95-web-memory.md). It reads the peak of resident memory, which varies with the moment of each collection.
+The second misses its budget of 100 MB [because connections take 66 MB before any reply](bugs/bug-95-web-memory.md). It reads the peak of resident memory, which varies with the moment of each collection.
 
 Nine drills have a mark for `nobody_shut_out` because of their short period. The faults of seven are now also played at 30 s with no mark, as [scenarios](scenarios.md). *Floods* and *exhaust* need real time.

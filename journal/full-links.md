@@ -2,7 +2,7 @@
 
 **With whole tables the network gives way first.** A round of 50,000 clients brings each server about 6 GB. The first run at that size collapsed, and so did several later ones.
 Servers now decline second uploads while they are behind, borrow sums, finish the older round first, and send no peer what it already holds.
-[The protocol](../docs/whole-tables.md#a-full-link) has the rules.
+[The protocol](../docs/whole-tables.md#a-full-link) has the rules. Servers have since come to [pull their fragments](pulled-fragments.md).
 
 With 10,000 clients and three slow links, they took the slowest round from 32 s to 1.5 s. On good links `full`, with 50,000 clients, had every round out within 2 s of its close. 75,000 is the largest crowd that was carried.
 
@@ -461,7 +461,7 @@ arrive in the last second of a period, and one sender in a hundred drops out of 
 | the same | c4bfe2e | No violation, and no submission missed its round. The slowest took 3.0 s, and receipts' p99 under faults was 5.1 s. The machines were good, so this does not show that the failure above is cured |
 | the same, three servers capped at 2.4 Gbit/s | c4bfe2e | Stopped after three periods, and not judged. No round had aborted; one in the warm-up took 32 s |
 | [`straggler`](../drill/workloads/benchmarks/straggler.json) with 50,000 clients on 50 machines, 900 posts, 20 culprits, and server 1 capped at 2.3 Gbit/s by the network | 4500503; 7e152c0 | On the same machines. Before: a round of 27.7 s, and **a violation**, 18 clients out of four rounds running. After: 4.5 s at worst and no violation, but 4,127 submissions missed a round |
-| `blackout` | c4bfe2e | **Failed:** 3 of 4,500 posts had not been seen published when the run's time was up. By our mistake the first cut lasted 103 s, not 10, and two more followed. Five rounds aborted, one of them given up. [The details](../docs/promises.md#older-results) |
+| `blackout` | c4bfe2e | **Failed:** 3 of 4,500 posts had not been seen published when the run's time was up. By our mistake the first cut lasted 103 s, not 10, and two more followed. Five rounds aborted, one of them given up. [The details](repeated-checks.md#older-results) |
 | `first`, since removed | 0cdad5a | No violation. 47 s of CPU and 17.8 GB, before the work on cost |
 
 ### Smaller and larger crowds

@@ -5,7 +5,7 @@ The targets were 20 / 40 and 150 / 400. [The design](../docs/factored-tables.md)
 
 ## The problem
 
-After [bug 34](bug-34-overfill.md), the table had room for a post from every member. So 50,000 members each sent 16 KiB of selectors a round, and a server's work grew with the square of the members.
+After [bug 34](bugs/bug-34-overfill.md), the table had room for a post from every member. So 50,000 members each sent 16 KiB of selectors a round, and a server's work grew with the square of the members.
 The last commit with that table, its two reveals and its sizer is 18949ba6.
 
 ## The roofline
@@ -110,7 +110,7 @@ Failures as rare as those cannot be seen in 10,000 trials. By calculation, two o
 
 ## The whole system
 
-[`thirty`](../docs/benchmarks.md#with-30000-clients) took a server's CPU from 40.5 s a round to 11.6 s, and the close to the cosignature from 11.7 s to 2.5 s. The worst run of each was 44.1 s and 13.0 s.
+[`thirty`](../drill/workloads/standard/thirty.json) took a server's CPU from 40.5 s a round to 11.6 s, and the close to the cosignature from 11.7 s to 2.5 s. The worst run of each was 44.1 s and 13.0 s.
 That is the design and the first AVX2 kernels together, before Karatsuba's step. The audit fell from 21 s to 1.4 s, so about 10 s is now the upload path, which this work did not touch.
 
 One idea was not tried. The nine triples take 72 bytes of each claim and 96 of the 168 that the audit opens, and are used only when a server is faulty.

@@ -41,7 +41,7 @@ an unexported type through a type parameter. A new version means reading those c
 
 The signer has no file. The engine syncs a vote to its write-ahead log before anyone sees it, so the log already says what was signed.
 That saves a synced write for each signature, and the lock and the last signature cannot come from different moments.
-(This was wrong about the lock, and the signer now has a file. See [bug 1](bug-01-restart-fork.md) and [bug 3](bug-03-long-height.md).)
+(This was wrong about the lock, and the signer now has a file. See [bug 1](bugs/bug-01-restart-fork.md) and [bug 3](bugs/bug-03-long-height.md).)
 
 ## How fast it is
 
@@ -141,7 +141,7 @@ These attacks did not work.
 - *Cutting the write-ahead log short* with a message that is written but cannot be read back. Both ways pass the same validation.
 
 We also listed here *losing a lock in a replay,* because the arrival of entries is not logged. That was wrong: the attack works, and
-[forks the log](bug-01-restart-fork.md). The write-ahead log, its rolled files and the allowance for junk have since been [replaced](bug-03-long-height.md).
+[forks the log](bugs/bug-01-restart-fork.md). The write-ahead log, its rolled files and the allowance for junk have since been [replaced](bugs/bug-03-long-height.md).
 
 ## Two servers could stop the log
 
@@ -149,7 +149,7 @@ We promise progress with any two servers hostile. A later review showed that two
 they liked. We played that attack at a round trip of 40 ms, and got one block in 75 s. No drill had found it, because our traitors lied
 in the log's entries and never in its votes. The timeouts had been tuned against servers that crash.
 
-With [five added rules](../docs/protocol.md#when-an-attempt-fails), the longest time without a block was 3.7 s, over
+With [five added rules](../docs/protocol/ordering.md#when-an-attempt-fails), the longest time without a block was 3.7 s, over
 all 21 pairs and seven strategies. When all is well they cost nothing that we could measure.
 
 ### The cause: a lock could stay hidden
@@ -272,7 +272,7 @@ So every link that they dialled died after 5 s, and their attacks were weaker th
 Of the engine and its files:
 
 - A wiped server that the others cannot do without may contradict its lost vote. It counts among the two faulty for that block.
-- (Since mended: see [bug 2](bug-02-second-history.md).) With fewer than three servers that still hold a snapshot, the others wait, and say so. They do not start a second history unless five lose
+- (Since mended: see [bug 2](bugs/bug-02-second-history.md).) With fewer than three servers that still hold a snapshot, the others wait, and say so. They do not start a second history unless five lose
   their disks while the other two are out of reach.
 - A hostile proposer can fill its blocks with a megabyte of garbage, or propose just in time. It costs disk (under 1 GB) and half a second a turn.
 - A hostile peer can make us write 16 MB/s to the write-ahead log. It is trimmed at the next block; for stalls, see [the third fault above](#twin-blocks-forgotten-votes-and-junk).

@@ -191,7 +191,7 @@ cut-off. It now waits for three servers to agree with its clock, for a prompt at
 
 ### The round of a retry
 
-This is how it was. A retry now [always waits for N+2](bug-14-retry-round.md).
+This is how it was. A retry now [always waits for N+2](bugs/bug-14-retry-round.md).
 
 A post that missed round N may go in N+1 only if N is settled before that round's cut-off. An entry must not decide that, so a client with no
 receipt asks two more servers a patience earlier. That needs a period of 10 s with factored tables. With whole tables the cut-off comes a tenth of

@@ -1,7 +1,7 @@
 # The check of promises, repeated while the bugs were mended
 
 **No run lost, doubled or forged a post, and none forked or crashed.** Answers from a server that had not caught up no longer occur.
-Each promise that still broke is among [the known issues](../README.md#known-issues), but for one that was probably a race in the check.
+[The page of promises](../docs/promises.md#the-independent-check) lists those that still break.
 
 The check was written for the review of commit b1f8cdc, and is not in this repository. It runs seven server processes behind proxies, with real clients and readers.
 It kills, pauses, cuts off, wipes and rolls back servers, and judges the record against a list of 70 promises. It shares no code with the drill's checker.
@@ -65,7 +65,7 @@ Five rules were added or tightened, and none was loosened:
 - No post may be kept for its owner without a void or a restored folder.
 - A server that says `serving` must name the newest round.
 
-The last rule failed. A server that had just been cut off said `serving` for up to 5 s while it answered 503. That was mended with [bug 28](bug-28-keyless-serving.md), and has a test.
+The last rule failed. A server that had just been cut off said `serving` for up to 5 s while it answered 503. That was mended with [bug 28](bugs/bug-28-keyless-serving.md), and has a test.
 The later checks had only the first four of these rules, and applied them to some runs only. They are in a second judge, beside the first:
 
 ```diff
@@ -93,8 +93,8 @@ A reader who wrote none of these changes judged them.
 | A script replaces the simulation's goal "too few contributions" | Yes, for the rule. The script fails if the check is removed, or if two contributions suffice. The schedules still apply the invariant, but no longer reach that case among random faults |
 | Four scripts are skipped with `-short` | Yes. Three had been skipped with it as known bugs, and the fourth was new. They run with the slow tests, but not under the race detector |
 | `TestASnapshotsUpgradeNamesARound` | Stricter. It now fails without its check |
-| [Bug 186](bug-186-opener-chose-short-period.md): the stranger has a loopback address | Yes. The same commands must give the same answers |
-| [Bug 205](bug-205-index-and-round.md): the test fetches the rounds that it wants | **No.** It fetched them with all their texts, which no peer has. So it passed when the later round was erased and wanted. It now gets only the damaged round, and fails then |
+| [Bug 186](bugs/bug-186-opener-chose-short-period.md): the stranger has a loopback address | Yes. The same commands must give the same answers |
+| [Bug 205](bugs/bug-205-index-and-round.md): the test fetches the rounds that it wants | **No.** It fetched them with all their texts, which no peer has. So it passed when the later round was erased and wanted. It now gets only the damaged round, and fails then |
 | `starve`, `starve-restart` and `starve-usual` have their limits in `cpu` | The load is the same, but for `starve-usual`'s limit, which begins 1.5 s later. The verdict is weaker, because `cpu` turns on the excuses of the next row |
 | The checker excuses a squeeze, and a change of keys under a limit | **No.** Both count as an outage of all seven servers, and so does a squeeze of the clients. A change of keys excuses three or four rounds in every ten, however high the limit. No promise has that exception |
 | The marks `slow-recovery`, with `comesBack` | Stricter than the one mark on the whole drill at 8be2210. **But the bound is loose.** It is seven periods, where the known issue says five. In `starved`, two of the three calm spans after a squeeze have six periods, so nothing bounds those recoveries |
@@ -107,14 +107,177 @@ Each was judged by a tester who had not written it.
 
 | change | as strict as before? |
 | --- | --- |
-| [Bug 200](bug-200-silence-after-outage.md): a client asks every server once in each round that it misses | Yes. It drops only the demand that was the bug. It fails if the client does not ask the rest, or asks one server twice. The old test allowed the latter |
+| [Bug 200](bugs/bug-200-silence-after-outage.md): a client asks every server once in each round that it misses | Yes. It drops only the demand that was the bug. It fails if the client does not ask the rest, or asks one server twice. The old test allowed the latter |
 | Bug 205: the archive's test gets only the damaged round | Stricter. It fails if the search stops at the damage |
 | `TestRealServersAdmitAClientBesideAnAbsentServer` is new | It fails if no server can be named absent. It passed six times of six on full cores, and did not skip. It skips if its round stalls, so it would not show a bug that only stalls that round |
 | `TestABrokenLink…` was `TestOneLostPush…` | Yes. Only its name, comment and mark differ |
 | The reader's test of servers that move in turn takes an outage as a parameter | Yes, with no outage |
-| [Bug 240](bug-240-damaged-index-entry.md): two tests' cases with an unreadable index demand the whole round at once | Yes, for the text. One case no longer checks the exact list of wanted rounds |
-| [Bug 259](bug-259-restored-folder-test.md): a restored folder may recognise its post | It was slightly weaker. The tester made it fail on any second sending |
-| [Bug 260](bug-260-false-fork-after-an-upgrade.md): the ledger's tests compare admissions | That had been dropped for ledgers without the upgrade. The tester put it back |
+| [Bug 240](bugs/bug-240-damaged-index-entry.md): two tests' cases with an unreadable index demand the whole round at once | Yes, for the text. One case no longer checks the exact list of wanted rounds |
+| [Bug 259](bugs/bug-259-restored-folder-test.md): a restored folder may recognise its post | It was slightly weaker. The tester made it fail on any second sending |
+| [Bug 260](bugs/bug-260-false-fork-after-an-upgrade.md): the ledger's tests compare admissions | That had been dropped for ledgers without the upgrade. The tester put it back |
+
+## After the change to dealings and batches
+
+The tester wrote none of the product's code. The seed was 3100. The machine's load was 75 to 670, and the runs shared their cores. No run lost, doubled or forged a post, or forked.
+
+| commit | run | posts, faults | what broke |
+| --- | --- | --- | --- |
+| b3e72ea7 | *inturn*: all seven are wiped in turn, rolled back in turn, and lose `data/roots` in turn. Pairs have that folder damaged | 2,093, 27 | nothing |
+| b3e72ea7 | *rootless*: five or seven lose `data/roots`, or part of it, at once | 1,324, 19 | see below |
+| 4ca90341 | *five*: five are wiped at once, and five rolled back | 481, 10 | nothing |
+| 4ca90341 | *within10* | 6,011, 20 | nothing |
+| 4ca90341 | *whole10* | 1,189, 14 | nothing |
+| c91716c5 | *changeover* | 1,200, 8 | nothing |
+| 08184565 | *stale* | 150, 4 | nothing |
+
+Two runs at 990ec066 were stopped unjudged, to free the machine. One of *stale* at 08184565 failed because the tester started it twice in one folder.
+The runs with pairs of liars or with attacking members were not played, nor were *beyond10*, *within30* and *abyss*.
+The judge is unchanged. The first three runs are new, and dropping lines now break after fewer bytes, since uploads are shorter.
+
+*Rootless* is beyond the budget:
+
+- Five servers without roots vouched while they turned clients away. Two rounds aborted as too few (P24, P28, P70), and the next was published without at least five steady clients (P26).
+  A client deals again only once three servers have refused it in one round. This is not mended, has no test, and is among the README's limits.
+- Seven lost their roots after an audit. The round was stuck, and `status` said so. The tester voided it, as the guide says. The judge knows no voids, so it reported P13, P42 and P74 for the kept posts, and P28.
+- Four rounds were late before any fault, and clients said "stalled" (P23, P30). The machine's disk was saturated.
+
+Two trials used the demo. In one, 40 real clients were stopped or had their folders copied around a post's receipts. 36 posts came out once, two were kept for their owners, and two were lost to a kill before they were called queued.
+In the other, 25 clients renewed their dealings while four servers were wiped in turn. All 129 rounds had all 25.
+
+| replaced test | as strict as before? |
+| --- | --- |
+| `TestAPausedServerNeverDeniesAPublishedRound` stops its server later | **No.** It passes with the call of `Confirm` removed from `stateChecker.confirm`. The old test failed then. [It has been replaced](batches-tests.md#checked-by-a-tester), as have the next two that say no |
+| `TestTwoLiarsGetNoHeadersOfTwoCopiesAdmitted` | It made the liars' products true even with all seven up. The tester undid that |
+| `TestTheCloseWaitsForABacklog` | Its cases with late members had no successor. `TestMembersWhoKeepSendingCannotPutOffTheVote` is one |
+| `TestEntryTakesNothingFromMisbehavingClients` | No, for factored tables. Its fourth upload is now an offer, which those always refuse |
+| `TestSlowPeerLosesNothingOfAFullRound` | No. The scenario of a burst has 80 clients |
+| `TestARoundMayTakeAnyTimeToArrive` | No. It has one small round, where there were several of the largest |
+| Roots stay ten rounds on disk; a false receipt names nobody; a claim may go to seven servers; naming a failed peer may take 23 s, not 18 | Looser, by design |
+| The siege that lasts past the close, and the scripts of copies and censors | Yes |
+
+All but the first three rows are from reading.
+
+## After fronts, and the work on overload
+
+The tester wrote none of the product's code. Two runs mostly shared four cores, and the machine's load was 50 to 1,000. No run doubled or forged a post, or forked. None lost a post, but for the stuck round below.
+
+| commit, seed | run | posts, faults | what broke |
+| --- | --- | --- | --- |
+| ea625f7f, 4700 | *vigil*: pairs of liars, and every attack | 7,300, 24 | nothing |
+| ea625f7f, 4700 | *vigil-whole* | 1,600, 15 | nothing |
+| ea625f7f, 4700 | *overdraft* | 3,480, 28 | nothing |
+| ea625f7f, 4700 | *flooders* | 32, 0 | P53, as before: well-formed spam in whole tables is never blamed |
+| ea625f7f, 4700 | *sprint*, while a drill of 50,000 took every core | 1,700, 14 | P23, P24, P70, and P26 in nine rounds |
+| 425760ed, 4700 | *sprint*, again | 1,700, 14 | P23 by 0.9 s, and P26: one round lacked 28 of 305. That is `short-period` |
+| 20ac4b47, 4700 | *sprint20*: the worst part of that, at a period of 20 s | 1,200, 8 | nothing |
+| f9b886f5, 4700 | *rootless* | 520, 19 | nothing. Four rounds ended as `roots_lost`, and none was thin |
+| be14077d, 5500 | *rootless* | 1,081, 7 | P14, P17, P20, P28. All seven lost their roots after an audit. The round was stuck, `status` said so, and nobody voided it |
+| 9e5d0a84, 4700 | *fronts*: two for each server are killed, paused, drained, cut off or removed, among faults of servers | 1,940, 16 | nothing |
+| 9e5d0a84, 4700 | *fronts-calm*: at all seven at once, one front of four drains, dies or hangs, or a thief runs its file | 1,964, 0 | nothing |
+| 9e5d0a84, 4700 | *fronts-beyond*: all fronts fail, at four to seven servers | 1,508, 29 | P30: clients said 13 times, for a moment, that no server could be reached |
+| f6bce4fb, 5100 | *fronts-beyond* | 1,129, 27 | nothing |
+| f6bce4fb, 5100 | *fronts* | 2,030, 20 | nothing |
+| efca3672, 5100 | *within10* | 6,560, 24 | nothing |
+| efca3672, 5100 | *starved* | 1,016, 10 | nothing |
+| efca3672, 5100 | *changeover* | 1,200, 8 | nothing |
+| ce84b3a9, 5900 | *vigil* | 7,300, 24 | nothing |
+| ce84b3a9, 5900 | *inturn* | 2,340, 27 | nothing |
+| 7b05fad5, 5900 | *sprint20* | 1,200, 8 | nothing |
+| eae02796, 6300 | *sprint20* | 1,200, 8 | nothing |
+
+At 9e5d0a84 every front's link broke every 30 s. That explains the P30, and 61ab0950 mended it. Two runs passed in spite of it, so the judge now counts a link that breaks with no fault.
+The runs with fronts have 300 clients, and so fill no front. One start of *vigil* was stopped before it played, because the seed did not yet reach the drill's workloads.
+
+By reading, these changed tests are as strict as before: those that moved from the client port to the front, those of lost roots, of snapshots in chunks and of repair without stored ends, and the browser's first wait for its folder.
+`publishesWhenSqueezed` for a while asked nothing of a squeeze under five periods. It now asks at least as much as before.
+One change is slightly looser, and followed a failed run: the drill now also excuses a starved client whose upload left after the deadline. No server must admit that upload.
+Reading also found [bug 680](bugs/bug-680-held-by-censors.md), and that 16,384 members could keep all others from dealing, which 425760ed mended.
+
+## After long rounds
+
+At 8cb11320, with seed 7100. Five runs shared seven cores, and the machine's load was 70 to 190.
+
+| run | posts, faults | what broke |
+| --- | --- | --- |
+| *within30* | 8,663, 10 | nothing |
+| *beyond30* | 2,690, 13 | nothing |
+| *abyss* | 1,117, 21 | nothing |
+| *word* | 2,182, 25 | P23: six servers were first seen with round 3 just over 12 s after its deadline |
+| *beyond10* | | stopped at round 66, and not judged |
+
+The P23 is the check's own fault. Its probes began 11.2 s after that deadline, and each server's own reader had the round by 6.5 s. The record was not judged again.
+In *word* the self-test also missed one of its 37 corruptions, an old post that goes unasked. So that run is no evidence for that half of P74.
+
+By reading, these changes leave the tests weaker:
+
+- Five conditions of admission, in `isPending` and `isOwed`, are no longer removed in turn. Their tests remain.
+- A removal now counts as caught if its test fails in one of five runs.
+- Under the race detector, the test of junk uploads is skipped if the junk is read slowly.
+- The second visits in `TestALongRoundOutlastsItsServers` moved to second 21 after a failed run. The rules support that, but the test no longer bounds an early visit.
+- Two tests of browsers with a period of an hour now have whole tables.
+
+## After full fronts, rushes and visitors
+
+The tester wrote none of the product. The adapted check had been lost, so it was adapted again from that of cd2b45a. It has the four stricter rules above, and 73 promises.
+P71 to P73 are now: a removed front is cut off, a server says truly which fronts are well, and a visitor has its receipts within 30 s. *Rootless* and *five* were not written again.
+The self-test caught every corruption: 31 in *within10*, 20 in *vigil*, 33 in *visitors* and 34 in *fronts*.
+
+Three to seven runs shared nine cores, where the check asks for three cores each. The machine's load peaked at 170 to 670. CI's tests ran beside the runs at aaedf3be, and for most of the time beside those at 6f0d217f.
+The seed was 8100, and 8200 at 6f0d217f.
+
+| commit | run | clients, period | posts, faults | what broke |
+| --- | --- | --- | --- | --- |
+| aaedf3be | *vigil* | 1,500, 30 s | 7,300, 24 | nothing. The slowest round took 26.7 s |
+| aaedf3be | *vigil-whole* | 400, 30 s | 1,600, 15 | nothing |
+| aaedf3be | *overdraft* | 600, 10 s | 3,480, 28 | P27: a round lacked 1 of 542 |
+| aaedf3be | *sprint* | 300, 5 s | 1,700, 14 | P26: a round lacked 1 of 306 |
+| aaedf3be | *flooders* | 140, 6 s | 32, 0 | P53, as before. P23: a round took 19.3 s with no fault, at a load of up to 393 |
+| aaedf3be | *changeover* | 400, 8 s | 1,200, 8 | nothing |
+| aaedf3be | *within10* | 600, 10 s | 4,963, 20 | P44: one live folder of 480 had `outbox.new` |
+| aaedf3be | *stale* | 80, 5 s | 159, 4 | nothing |
+| aaedf3be | *starved* | 300, 8 s | 1,090, 10 | nothing |
+| aaedf3be | *whole10* | 200, 10 s | 1,045, 14 | nothing |
+| aaedf3be | *abyss* | 200, 8 s | 1,360, 17 | nothing |
+| aaedf3be | a trial of the code for fronts | 200, 10 s | 1,190, 2 | P29, wrongly: a removed front ends by itself, and says why |
+| aaedf3be | a trial of the code for visitors | 100, 3 min | | stopped to free the machine, and not judged |
+| 35db6f1e | *within30* | 2,000, 30 s | 10,110, 10 | nothing |
+| 35db6f1e | *beyond10* | 600, 10 s | 9,851, 79 | P27: with every connection dead, a round lacked at least 4 of 480 |
+| 35db6f1e | *fronts*: faults of fronts and servers, at two servers at a time | 2,000, 20 s | 10,849, 20 | nothing. One round stalled in the warm-up, while the whole crowd enrolled |
+| 35db6f1e | *fronts-calm*: one front of four fails at all seven at once, in seven ways | 2,000, 20 s | 10,101, 49 of fronts | P30: as seven paused fronts woke, one client said for 0.13 s that no server could be reached |
+| 35db6f1e | *fronts-beyond* | 1,000, 20 s | 3,724, 24 | nothing |
+| 35db6f1e | *fronts-full*: the fronts of two, six and seven servers have 50 seats each | 900, 20 s | 3,995, 15 | P70: a round of 613 was aborted as too few |
+| 35db6f1e | *visitors*: 700 of the clients come for one visit a round, and some break it off | 1,000, 90 s | 1,717, 14 | nothing, in 8,689 visits |
+| 35db6f1e | *visitors-beyond*: the same, with six outages | 600, 90 s | 1,179, 23 | nothing, in 4,889 visits outside the outages |
+| 35db6f1e | *marathon*: rounds long enough for a lag of 1 | 600, 30.5 min | | P73: 54 of 480 first visits got no receipts, and the round had 593 clients. Stopped in its second round to free the machine, so its waiting posts and its archives could not be judged |
+| 35db6f1e | *rush* | 1,000, 20 s | 1,754, 2 | the check ran out of its 20,000 files and crashed. Its broken record fails 13 rules |
+| 19681dc1 | *rush*, with the newcomers in a process of their own: three times 1,500 join in 10 s | 1,000, 20 s | 4,202, 4 | nothing. Joining took 11.3 s at the median, and 22.5 s at most |
+| 19681dc1 | *deadlinks*: the fault that broke *beyond10*, three times | 600, 20 s | 1,798, 21 | nothing |
+| 19681dc1 | *overdraft20*: the outages of *overdraft* | 2,000, 20 s | 3,800, 20 | P26: a round lacked 2 of 1,815 |
+| 19681dc1 | *word* | 200, 10 s | 1,412, 21 | nothing |
+| 65449195 | *away* | 120, 5 s | 2,000, 5 | nothing |
+| 65449195 | *horde* | 6,500, 30 s | 60, 0 | nothing by the judge, but it is weak evidence. The clients' process ran up to 17 s late. Two rounds lacked over 1,000 members, and two honest uploads missed their round |
+| 65449195 | *inturn*: all seven are wiped in turn, and rolled back in turn | 200, 10 s | 1,006, 14 | nothing |
+| 65449195 | *old-key*: a server is wiped and then rolled back, and two others are killed | 200, 5 min | 200, 4 | P73: 17 visitors got no receipts in 40 s |
+| 65449195 | *new-key*: the same, without the rollback | 200, 5 min | 200, 3 | nothing |
+| 6f0d217f | *within30* | 2,000, 30 s | 9,370, 10 | nothing |
+| 6f0d217f | *beyond30* | 1,000, 30 s | 2,696, 11 | nothing |
+| 6f0d217f | *liars*: the tricks of *sprint* | 1,000, 20 s | 2,700, 14 | nothing |
+| 6f0d217f | *fronts* | 2,000, 20 s | 13,179, 20 | nothing |
+
+**The long rounds** found [bug 800](bugs/bug-800-restored-key.md). It takes two faults of one server in one round, and the rounds of 90 s did not show it. The tester's proposed fix was wrong: it failed after one more restart.
+
+**Overdraft** left clients out at both periods, in the same place: the first full round after all seven were killed, beside a server that lied and withheld.
+The drill had cut the lines of all three clients until the deadline before, which it does to a tenth. Two of them sent no upload at all.
+Our guess is that they were still backing off from the honest servers. That is not proved, and there is no test.
+
+**With full fronts,** the other rounds rightly stalled. But for 25 s after the fronts came back with few seats, their servers called them `ok`, so members cannot yet have held the seats.
+Handshakes may have held them, on cores that were nearly full. The fronts may also have run out of files, since the check takes seats away by allowing only 100.
+
+The check was changed after three of these failures. Nobody else has read the changes yet:
+
+- It looks again, for up to 2 s, at a folder that has a `.new` file. No such file has lasted that long.
+- A removed front may end by itself. This is looser than it should be, since a crash of that front would pass too.
+- The newcomers of a rush run in a process of their own. The seed, the numbers and the faults are the same.
 
 ## Explained later
 
@@ -123,30 +286,86 @@ Each was judged by a tester who had not written it.
 
 ## Leads
 
-- Feeds between servers relied on TCP to notice a dead connection. That is now [bug 151](bug-151-dead-feed.md).
-- A retried write of a client's losing header could land after that of the admitted one. That was [bug 141](bug-141-two-headers.md).
-- Over 8,192 hostile members at one entry can overflow its queue to an honest peer. That is [bug 143](bug-143-entry-burst.md), which is open.
-- A fallen crowd halved a factored table, so an overfull round could follow. That was mended with [bug 34](bug-34-overfill.md).
-- A post's ID has 64 bits. Someone with a seized key, who has seen one text in a voided round and again in the bulletin, could prove authorship in about 2⁶⁴ hashes. That is [bug 226](bug-226-seized-key.md), which is open.
-- Excluded members could get honest readers disconnected. That was [bug 142](bug-142-lapsed-budget.md).
+- Feeds between servers relied on TCP to notice a dead connection. That is now [bug 151](bugs/bug-151-dead-feed.md).
+- A retried write of a client's losing header could land after that of the admitted one. That was [bug 141](bugs/bug-141-two-headers.md).
+- Over 8,192 hostile members at one entry can overflow its queue to an honest peer. That is [bug 143](bugs/bug-143-entry-burst.md), which is open.
+- A fallen crowd halved a factored table, so an overfull round could follow. That was mended with [bug 34](bugs/bug-34-overfill.md).
+- A post's ID has 64 bits. Someone with a seized key, who has seen one text in a voided round and again in the bulletin, could prove authorship in about 2⁶⁴ hashes. That is [bug 226](bugs/bug-226-seized-key.md), which is open.
+- Excluded members could get honest readers disconnected. That was [bug 142](bugs/bug-142-lapsed-budget.md).
 
 These came from reading the later fixes:
 
-- An upgrade between a thin round's Audited and its verdict could split the votes. That was [bug 223](bug-223-split-votes-at-an-upgrade.md).
-- A pause of the log of 4 s and a clock that is 1 s slow could get an honest server named absent. That was [bug 224](bug-224-slow-clock-named-absent.md).
-- The wait of [bug 135](bug-135-early-close.md) counts only Holdings that were sent before the deadline. True by reading, and no bug: Holdings go out every 100 ms, after one write.
+- An upgrade between a thin round's Audited and its verdict could split the votes. That was [bug 223](bugs/bug-223-split-votes-at-an-upgrade.md).
+- A pause of the log of 4 s and a clock that is 1 s slow could get an honest server named absent. That was [bug 224](bugs/bug-224-slow-clock-named-absent.md).
+- The wait of [bug 135](bugs/bug-135-early-close.md) counts only Holdings that were sent before the deadline. True by reading, and no bug: Holdings go out every 100 ms, after one write.
   Only an upload from that last moment is missed, as if it had come late. A server whose disk takes seconds for the write is a third faulty one. No test was written.
-- A lost index and a `federation.toml` from an earlier era cost the archive's later rounds. That was [bug 220](bug-220-archive-of-a-later-era.md).
-- At a change of era, `join` and `newsroom cancel` could fail. That was [bug 222](bug-222-requests-at-a-change-of-era.md).
-- A restored folder said that a cancelled post will never be published. That was [bug 221](bug-221-cancel-in-a-restored-folder.md).
+- A lost index and a `federation.toml` from an earlier era cost the archive's later rounds. That was [bug 220](bugs/bug-220-archive-of-a-later-era.md).
+- At a change of era, `join` and `newsroom cancel` could fail. That was [bug 222](bugs/bug-222-requests-at-a-change-of-era.md).
+- A restored folder said that a cancelled post will never be published. That was [bug 221](bugs/bug-221-cancel-in-a-restored-folder.md).
 
 These came last, by reading. **None was tried, and none has a test:**
 
-- A server takes [the file `before`](bug-210-forgotten-admissions.md) for absent if it cannot read it. That file also compares by a client's number, which can change.
-- Votes other than those on a newsroom still trust one status to say that they are already cast. See [bug 293](bug-293-stale-vote-called-cast.md).
-- A server whose machine has slept may give a stale answer, as [a mirror did](bug-267-mirror-after-sleep.md).
+- A server takes [the file `before`](bugs/bug-210-forgotten-admissions.md) for absent if it cannot read it. That file also compares by a client's number, which can change.
+- Votes other than those on a newsroom still trust one status to say that they are already cast. See [bug 293](bugs/bug-293-stale-vote-called-cast.md).
+- A server whose machine has slept may give a stale answer, as [a mirror did](bugs/bug-267-mirror-after-sleep.md).
 - A leftover segment of an earlier era may be served to a peer, which would then name an honest server as a liar.
-- A page that is frozen while its ring of rounds wraps may show a hole without naming it. It did: see [bug 353](bug-353-frozen-page.md).
-- With a lost index and several damaged rounds in a row, a post that imitates a round might [refuse a start](bug-220-archive-of-a-later-era.md).
+- A page that is frozen while its ring of rounds wraps may show a hole without naming it. It did: see [bug 353](bugs/bug-353-frozen-page.md).
+- With a lost index and several damaged rounds in a row, a post that imitates a round might [refuse a start](bugs/bug-220-archive-of-a-later-era.md).
 
 One was seen in virtual time, and is not mended. If all seven servers hang up in the middle of each upload, a client makes 43 handshakes a round.
+
+## A summary of the checks up to 650f651
+
+**No run of it lost, doubled or forged a post, and none forked.** At b1f8cdc, 53 promises held, nine broke, and eight could not be judged from its records.
+It was repeated as the bugs were mended. These promises broke in any of them:
+
+| promise | what broke | since then |
+| --- | --- | --- |
+| P33, P34, P39 | A server answered before it had caught up | [Mended](bugs/bug-05-stale-answers.md). They have not broken from 844c3e8 on |
+| P30 | A client said "stalled" when it was not | [Mended](bugs/bug-41-partial-round.md). It has not broken from 39fd6f0 on |
+| P36 | A server with a failing disk signed receipts | [Mended](bugs/bug-58-receipt-unsaved.md) |
+| P27, P70 | An outage thinned a round, or was blamed on the crowd | They last broke at 8be2210. [That case is mended](bugs/bug-129-censored-crowd.md). Other ways to thin a round are known issues |
+| P24, P26 | Two faulty servers aborted rounds at a period of 5 s, or kept clients out | They last broke at 8be2210. What is left is `short-period` and `kept-out` |
+| P23 | Beside two liars, a round was late at a period of 5 s | It broke at da0a308, and is `short-period` |
+| P44 | A client's folder had an extra, temporary file | It broke at da0a308, probably by a race in the check |
+| P53 | Members disrupted rounds with well-formed posts, and were not excluded | It still breaks. [Mended for factored tables](bugs/bug-34-overfill.md). With whole ones it is `whole-jam` |
+| P35 | With three disks wiped, a server contradicted a lost vote | [Mended](bugs/bug-310-needed-lost-vote.md) |
+| P28 | After all seven restarted beside a silent one, the next round was late | That is [the wait at a start](../docs/operators/recovery.md#a-server-waits), which comes before the promise |
+
+Eight promises are beyond that check. At 1f161f6, two testers judged six of them from their own records of real programs, with small crowds:
+
+| promise | verdict |
+| --- | --- |
+| P48: a client's traffic is the same with a post | Held, over 1,026 rounds of clients |
+| P64: voiding | Held. Two rounds were voided, and 18 kept posts each came out once |
+| P65: moving | Held for servers and clients. It broke for readers after an outage, [which is mended](bugs/bug-278-moves-during-outage.md) |
+| P66: expiry | Held, with 32 numbers used again |
+| P67: wrong clocks, and proxies | Nothing went round a proxy. A wrong clock kept a client out over HTTPS, [which is mended](bugs/bug-254-clock-and-certificate.md) |
+| P68: browsers | Held in Chromium for posts that were shown as waiting. It broke for one other sentence, [which is mended](bugs/bug-250-unsaved-looks-safe.md) |
+
+No record can show P40, which is anonymity itself. P69 is the full size, on separate machines, and was not repeated.
+
+## Older results
+
+**None of these runs was repeated.** They are from before the review of b1f8cdc, and over 200 [bugs](bugs/README.md) have been found since.
+The fixes changed the log, the close of a round, the client's timing and the width of a table.
+The checker of that time also let a round lack a quarter of its clients, at periods under 30 s. The commit b1f8cdc has the longer version of this page.
+
+Each of these had 50,000 clients, a machine for each server, and 150 ms or more between servers. Each was run once. [The earlier benchmarks](earlier-benchmarks.md) have the costs.
+
+| workload | commit | result |
+| --- | --- | --- |
+| [*full*](../drill/workloads/standard/full.json): a burst, a liar and a dead server | 1ac3a7d | Passed. No round aborted, and the slowest took 4.1 s |
+| [*gauntlet*](../drill/workloads/outside/gauntlet.json) and [*pincer*](../drill/workloads/outside/pincer.json): liars and censors, beside crashes and lost disks | d939f69 | Passed. No round aborted, and nobody was left out |
+| [*power*](../drill/workloads/benchmarks/power.json): one server loses power, and then all seven | d27c30d | Passed. One round aborted, and every post came out once |
+| [*wide*](../drill/workloads/outside/wide.json), [*ambush*](../drill/workloads/standard/ambush.json) and [*tide*](../drill/workloads/standard/tide.json): ten attacks; two liars for long; three times the usual posts | 7b9495b | Passed. No round aborted |
+| No faults, at a period of 6 s | d00b6a3 | **Collapsed** |
+| *full*, with whole tables | 793895f | Passed |
+| *ambush*, with whole tables | 513cd75 | **Failed.** Two liars kept a third of the crowd or more out of rounds. The links carried about 3 Gbit/s |
+| *tide*, with whole tables | d00b6a3, 513cd75 | **Failed** once, with aborted and thinned rounds. It passed once, with waits of ten minutes |
+
+So do not count on whole tables for 50,000 clients under attack.
+
+Over 50 smaller workloads are not in CI. [Their list](../drill/workloads/README.md) has the last result of each. With whole tables, two failed in their last run.
+In *undertow* censors kept out clients on slow links, and only a smaller version was played after [that fix](bugs/bug-30-kept-out.md). *Backwash* had links thinner than the guide asks.
+Two [scripts](../drill/blackbox) use only the commands in the guides. They passed at d939f69. A run of 500 rounds passed at d27c30d.

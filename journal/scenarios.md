@@ -1,7 +1,7 @@
 # Scenarios that name no message
 
 **Result.** [`drill/scenario`](../drill/scenario) runs seven real servers, the real log and 20 real clients in virtual time, at a period of 30 s. The drill's readers and checker judge it, with no rule waived.
-There are 23 scenarios, nine with both kinds of table. They touch 20 of the design's 38 invariants, some only in part. For ten, a scenario was seen to fail with the defence out. None has shown a bug in the product, but see the copies under "What failed".
+There are 23 scenarios, nine with both kinds of table. They touch 20 of the design's 38 invariants, some only in part. For ten, a scenario was seen to fail with the defence out. None has shown a bug in the product.
 All take 640 s of CPU and 1.4 GB of memory on three cores, in 215 s. The longest takes 45 s. CI runs them on idle cores, beside the other tests.
 
 ## The problem
@@ -37,7 +37,7 @@ Each defence was taken out by hand, once, with factored tables. A dash means tha
 | Closing waits | `TestLateUploadsPrecedeTheClose` | the wait for uploads in flight | it **passed**: uploads are too early to need that wait. Servers that close 3 s early do fail it, but by the dates |
 | Absent | `TestTwoCensorsBesideADeadServerKeepNobodyOut` | counting absent servers | 18 of 20. The checker excuses that; the scenarios' own rule does not |
 | Fallen crowd | `TestAFallenCrowdIsNotPublished` | the rule | published with 15 of 40 |
-| Copies | none in the tree: see "What failed" | a header's naming of the last, and the search for copies | posts came out twice |
+| Copies | `TestCopiedFoldersRepeatNoPost` | a header's naming of the last, and the search for copies | posts came out twice |
 | Last admission | `TestRestoredFoldersRepeatNoPost` | asking three servers | posts came out twice |
 | Turns, asking all | `TestOnePortThatAnswersIsEnough` | asking the rest | 14 of 20 |
 | Offer and send; retry | `TestTwoCensorsKeepNobodyOut`, `TestBrokenConnectionsToClientsLoseNoUpload` | the second upload | 19 of 20. That an entry forwards once, and that timing shows no post, are not judged |
@@ -66,7 +66,7 @@ These have no scenario yet:
 - Censors at first did no harm even without the client's second upload, because their two victims seldom had them as entries. The crowd is now herded to them first.
 - Copied and restored folders at first repeated nothing even with the defences out. A client saves its queue once a round, so the copies had only posts that were already sent, and recognised them. Each member now writes three, and the copies start just after a close.
 - `TestTreason` failed once with `never_silent`, for a post of the last round. The scenario had given senders 5 s to hear of that round, and a liar that is a client's entry can withhold it for longer. The drill gives two periods, and so do the scenarios now.
-- With the copies left running to the end, one run in eight had a post that was never saved or published. None was doubled. Two copies can keep each other out, and the scenario's owner sends a kept post again only from the first, so we took the scenario to be wrong. **That was not confirmed:** the history does not show kept posts. With the copies closed after one round it passed nine times, which proves little. So it is **not in the tree** until the cause is known. The commit "Close the copied folders after one round in their scenario" has it.
+- With the copies left running to the end, some runs had a post that was never published. We guessed that it had been kept. In fact [one copy shuts the other out](attacking-the-programs.md#the-copied-folders), so the owners now close the copies after three rounds.
 - A stopped traitor left the goroutines of its pipes behind, and the virtual clock reported that as a deadlock. The scenario closes them.
 - The checker cannot accept a thin round that is published after three aborts, so that the aborts are bounded is left to the simulation.
 

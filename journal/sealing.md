@@ -167,7 +167,7 @@ Each figure is from one drill of 300 clients and 30 periods of 5 s. It is bytes 
 ### Roots in place of seeds
 
 The client deals a *root* to each pair, and hashes it forward each round. A seed is a hash of that round's root and a salt
-([the protocol](../docs/protocol.md#seeds)). Only the packets changed. Seeds, their hashes, what a server writes down, repair and the audit are as they were.
+([the protocol](../docs/protocol/submissions.md#seeds)). Only the packets changed. Seeds, their hashes, what a server writes down, repair and the audit are as they were.
 
 **Servers keep no new state.** We already had the trick, [for encapsulations](#not-sending-the-encapsulation-again): the client's *connection*
 remembers, and the entry forwards whole packets. So every server gets the roots again each round, and a restart, a wiped disk or a lost key costs what

@@ -20,6 +20,8 @@ way, and has [its own list](round.md#can-the-checks-fail).
 - [Strangers](#strangers)
 - [Factored tables](#factored-tables)
 - [Voiding a round](#voiding-a-round)
+- [Widening, dealings and batches](#widening-dealings-and-batches)
+- [Fronts, long rounds and the way in](#fronts-long-rounds-and-the-way-in)
 
 ## The seven traps of the design
 
@@ -119,15 +121,22 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | --- | --- | --- | --- |
 | An entry changes a fragment to suit the public fingerprint points | `TestTrapEntryChangesAFragment` in internal/submission | the fragment's hash check | the changed fragment passed |
 | A client puts one fragment off the quadratic | `TestTrapClientSplitsItsCiphertext` in internal/submission | the fragment hashes, from what fixes the points | the servers took it |
-| A client deals different seeds | `TestTrapClientDealsDifferentSeeds` in internal/submission | the seed hash check in Unseal | wrong seeds were accepted |
-| Another's seeds or packet are submitted again | `TestTrapSeedsCannotBeReused` in internal/submission | the client's number in seed hashes; separately, the header hash in a packet's stamp | a seed's hash held for another client; a packet opened under another claim |
-| A seized client's chain opens its earlier packets | `TestTrapSeizedClient` in internal/submission | the ratchet's step after sealing | packets 0 to 2 were read |
-| A cloned client uses a key and nonce twice | `TestTrapClonedClient` in internal/submission | the packet's random nonce | the two keystreams were equal |
+| A client deals different roots | `TestTrapClientDealsDifferentSeeds` in internal/submission | the check of the ends in Unseal | wrong roots were accepted |
+| Another's ends or packet are submitted again | `TestTrapSeedsCannotBeReused` in internal/submission | the context, from the ends; separately, the dealing's hash, from a packet's `info` | the ends held for another number; a packet opened under another dealing |
+| A seized client opens its last round | `TestTrapSeizedClient`, `TestTrapSeizedMemory` in internal/submission | the step after a submission; separately, clearing the stack | the round was read; its roots were found in memory |
 | A cloned client uses a seed for two headers | `TestTrapClonedClient` in internal/submission | the salt | the seeds were equal |
-| A stolen sealing key opens rounds that do not name it | `TestTrapRootsOutliveAKey` in internal/submission | dealing again when any chain ends | the old roots gave the new seeds |
-| A seed from a server's disk opens later rounds | `TestTrapSeedsLeadToLaterOnes` in internal/submission | the hash between root and seed | it gave the next round's |
-| An entry changes the claim, where no signature is checked | `TestTrapOnlyTheClientCanUseAKnownChain` in internal/submission | the stamp's check; separately, the header hash in it | the packet opened under another claim |
-| An entry displaces a client's remembered chain | `TestTrapEntryDisplacesAChain` in internal/submission | remembering only after the seeds' hashes pass | a forged encapsulation was remembered |
+| A stolen sealing key opens later dealings | `TestTrapRootsOutliveADealing` in internal/submission | drawing new roots for each dealing | the old roots gave the new MACs |
+| A seed opens later rounds | `TestTrapSeedsLeadToLaterOnes` in internal/submission | the hash between root and seed | it gave the next round's |
+| An entry flips a bit of the text | `TestTrapTheMACCoversEveryBit` in internal/submission | all but the selectors, from the claim's hash; separately, all but four bytes of the dealing's hash | bit 2688 could be changed; bit 32 |
+| Two servers make a third one's MAC | `TestTrapTwoServersCannotMakeAThirdOnesMAC` in internal/submission | the last root, from the key | some pairs could |
+| An entry forges a receipt | `TestTrapAReceiptSaysOneThing` in internal/submission | the receipt's own label; separately, *stands* | the upload's MAC passed; a fallen dealing stood |
+| Liars outvote a root's honest holder | `TestTrapOneHonestHolderOutweighsAnyLiars` in internal/submission | stepping a repaired root to its end | the lie was believed |
+| A member deals twice | `TestTrapAMemberDealsTwice` in internal/roots | looking up by the dealing's hash, in the store; separately, in repair | the server had the other dealing's roots |
+| A restarted server serves a published round's roots | `TestTrapAPeerGetsNothingOfAPublishedRound` in internal/roots | the oldest unpublished round, from the look-up | three old rounds were served |
+| A dealing goes before its rounds are published | `TestTrapADealingOutlastsEveryRoundThatMayUseIt` in internal/roots | the newest round; separately, sparing dealings that may yet stand | round 12 lacked one; round 13 |
+| A seized disk opens old rounds | `TestTrapASeizedDiskOpensFewPublishedRounds` in internal/roots | files lasted two rounds longer | round 1 opened in round 12 |
+| A roster lies about its batch | `TestTrapARosterMustMatchItsBatch` in internal/batch | comparing the batch's hash | false rosters passed |
+| A dealing begins in another round, or has another number | `TestTrapADealingIsItsClaimsOwn` in internal/batch | comparing the dealing's hash | the batch parsed |
 
 ## The ledger, receipts and invitations
 
@@ -146,7 +155,6 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | The network leaves only hostile seeds in a round | `TestTrapRoundNeedsThreeServersContributions` in internal/ledger | two contributions were enough; separately, clients counted too | ten clients and the two liars were enough |
 | A vote convicts a server's contribution | `TestContributorIsNoClient` in internal/ledger | contributors were numbered from 500,001 | a vote's bitmap reached them |
 | The largest round is too large for a vote | `TestTrapLargestRoundSurvivesLogAndSnapshot` in internal/ledger | a verdict's counts were cut to 16 bits | the verdict came back changed |
-| An entry forges a receipt | `TestTrapEntryCannotForgeAReceipt` in internal/receipt | the round, from hashes and signature | accepted for another round |
 | An entry steals an invitation | `TestTrapEntryCannotStealAnInvitation` in federation | the client's key, from what the one-time key signs | accepted with byte 132 changed |
 
 ## The server and the client
@@ -183,7 +191,7 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | A liar asks for repairs and feeds again and again | `TestAPartIsServedAgainOnlySlowly`, `TestAFeedIsSentAgainOnlySlowly`, `TestFewRoundsWaitForASubscriberThatDoesNotRead` in internal/round | each limit | 10,000 parts in a second; 200 MB in two; 50 copies waited |
 | A liar answers with junk, and is asked again | `TestAFeedThatKeepsBreakingIsAskedForLessOften`, `TestUselessRoundsAreReadSlowly` in internal/round | each pause | it was asked 101 times in 20 s; 31 times in 15 s |
 | A liar hangs up after each batch | `TestAPeerThatHangsUpGetsFewHandshakes` in internal/server/peer | the limit | 88 handshakes in half a second |
-| A peer or a member downloads without end | `TestAPeersDownloadsArePaced` in internal/server, `TestAClientsDownloadsArePacedAcrossConnections` in internal/server/clientport | each limit | all 200 MB were sent; all 80 MB |
+| A peer or a member downloads without end | `TestAPeersDownloadsArePaced` in internal/server, `TestAClientsDownloadsArePacedAcrossConnections` in internal/front | each limit | all 200 MB were sent; all 80 MB |
 | A false bequest fills a newcomer's memory | `TestAFalseEraSnapshotIsNotHeld` in internal/server | the first copy was kept; separately, the second had no limit | 48 MB of junk grew it by 67 MB; by 71 MB |
 | A false federation file, twice a second | `TestWhoeverSendsAFalseFileIsLeftAloneForAWhile` in internal/server | the pause | the liar was asked as often as an honest server |
 
@@ -225,8 +233,8 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | A member stays under the limits on strangers | `TestTrustEndsEveryLimitEvenDuringAReceive` in internal/wire | lifting the limits of the layers below | its message was refused |
 | Anyone with a key shakes hands without limit | `TestConnectionsUseUpTheRateEvenIfTheyAuthenticate` in internal/sys/lobby | the rate; separately, counting those that become known | 100 were handled, not 30 |
 | A flood takes the whole rate | `TestAFloodDelaysAnotherSubnetByOneTurn`, `TestEvictedConnectionsLeaveNoQueueBehind` | the networks' turns; the one waiter at the limiter | the newcomer waited behind the flood, both times |
-| Each new key has a rate of its own | `TestUnauthenticatedConnectionsShareOneLimitOnMessages` in internal/server/clientport | the shared limit | 24,000 messages were read at once |
-| Any key can fetch the newest posts | `TestAnUnknownKeyIsSentNoPostsOrDigests` in internal/server/clientport | the check | it was sent them |
+| Each new key has a rate of its own | `TestUnauthenticatedConnectionsShareOneLimitOnMessages` in internal/front | the shared limit | 24,000 messages were read at once |
+| Any key can fetch the newest posts | `TestAnUnknownKeyIsSentNoPostsOrDigests` in internal/front | the check | it was sent them |
 | The collector multiplies what strangers hold | `TestPendingConnectionsEarnNoRoomForGarbage` in internal/sys/lobby | the slow return to the usual percentage | 150% just after they left |
 | The kernel queues megabytes for a reader | `TestTheKernelQueuesLittleForWhoeverDoesNotRead` in internal/sys/lobby | the socket option | it took 3,828 KiB |
 | Error pages are drawn outside the lanes | `TestErrorPagesAreDrawnOneAtATime` in internal/ui/web | the turn | three at once |
@@ -277,3 +285,57 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | A second history's snapshot replaces a true ledger | `TestNoSnapshotOfASecondHistoryIsTakenOnceItsLandmarkIsGone` and `TestALedgerThatNobodyRemembersIsSetAside` in internal/order | the count of trails; separately, setting aside | the server went on; its ledger was gone |
 | Two copies of a folder take turns | `TestTrapTwoCopiesOfAFolderAreNotHeldInTurn` in internal/round | each of the three comparisons | the other copy's header was held |
 | Auditors restart, and forget the other copy's admission | `TestARestartDoesNotLetTwoLiarsRepeatACopysPost` in internal/simulation | the file `before` | the post was published twice |
+
+## Widening, dealings and batches
+
+These traps were listed before the code was written. A reviewer who wrote none of it then looked for the test that reaches each. That was done by reading:
+no defence was taken out for this table. Packages are under internal/, except `client`.
+
+| trap | tests |
+| --- | --- |
+| Two servers round a logarithm differently, and choose other numbers of sheets | factored/table: `TestTheGaugesTableFollowsFromTheFormula`; simulation: `TestAServerThatWidensDifferentlyJoinsNoCheck` |
+| An overfull sheet is revealed before a witnessed verdict | factored: `TestTrapNoProductShareLeavesBeforeTheVerdict`; round: `TestTrapNoTextIsOpenedUntilFiveLedgersHaveTheSameVerdict` |
+| A round is aborted, capped or sampled after its sheet | ledger: `TestTrapDecidedRoundNeverAborts`; factored/tally: `TestTrapNoSheetsOfPartOfTheCrowd` |
+| A record has no room for a post from everyone | client: `TestTrapTheLargestRoundIsTooLarge` |
+| Convictions do not fit in one statement | ledger: `TestTrapLargestRoundSurvivesLogAndSnapshot`, `TestTrapAVerdictWaitsForItsOwnPieces`, `TestTrapALiarsPiecesAreBounded` |
+| A widening does not fit in memory | factored: `TestMemoryStaysWithinItsBoundWhateverIsPosted`, `TestTheLedgerHasRoomForEverySlice`, `TestTrapOnlyWitnessedHashesStartACheck` |
+| A slice's coins are not fresh, or its masks depend on the check | factored/tally: `TestTrapEveryStreamIsFreshAndDependsOnEachContribution`, `TestTrapNoMaskOrCoinIsOpenedTwice`, `TestEveryPairOfLiarsFailsInEveryReveal` |
+| Liars help three servers to the end, and fall silent | simulation: `TestLiarsWhoFallSilentHalfwayDoNotStallAWidening`, `TestServersThatHaveFinishedHelpAgainAfterARestart` |
+| Rounds pile up behind a flood, or are given up for it | ledger: `TestTrapARoundThatEndsEarlyIsNotFinal`; round: `TestTrapARoundThatEndsFirstIsSignedWithItsTerms`, `TestARoundIsNotGivenUpWhileTheOneBeforeIsBeingOpened` |
+| A member deals twice, and one server uses other roots than the rest | roots: `TestTrapAMemberDealsTwice`; round: `TestTrapAnAdmittedClaimIsUsedOnlyUnderItsOwnDealing`; simulation: `TestAServerThatHoldsAMembersOtherDealingRepairsTheAdmittedOne` |
+| An entry flips a bit of the text | submission: `TestTrapTheMACCoversEveryBit` |
+| The salt goes, or does not name the claim before | submission: `TestTrapClonedClient` |
+| A number's old holder has the new one convicted | ledger: `TestTrapADealingEndsWithItsLease`; round: `TestTrapEachItemIsJudgedByItself` |
+| A dealing begins in another round, or displaces a newer one | batch: `TestTrapADealingIsItsClaimsOwn`; ledger: `TestTrapAnOlderDealingNeverDisplacesANewer` |
+| A dealing goes before its rounds are published | roots: `TestTrapADealingOutlastsEveryRoundThatMayUseIt` |
+| The time of a renewal shows a post, or a new sealing key makes everyone deal | client: `TestTrapAClientRenewsAtRandomInTheLastQuarterOfTheHour`, `TestTracesAreTheSameAcrossARenewal` |
+| A dealing outlasts its era, or does not outlast a rebuilt server | ledger: `TestADealingEndsWithItsEra`; client: `TestWhatMakesAClientDeal`; simulation: `TestASilentClientsRootsOutlastRebuildingServersInTurn` |
+| An entry is blamed for false receipts | round: `TestTrapAnEntryPassesOnEveryReceipt`; client: `TestTrapFalseReceiptsCostTheEntryNothing` |
+| A lying entry uses up a client's passes, or only one entry has its receipts | ledger: `TestTrapPassesCountForEachPlace`; round: `TestTrapAnEntryPassesOnEveryReceipt` |
+| Two sets of three passes admit two copies in turn | ledger: `TestTrapCopiesAreNotAdmittedInTurn`, `TestTrapACopyIsNotOwedBesideAbsentServers` |
+| A member makes two claims with the same four bytes | ledger: `TestTrapPassesCountForEachPlace`, `TestTrapAFactsHashCoversAllOfTheFact`. **None** gives a running server two real claims that collide |
+| A roster does not match its batch | batch: `TestTrapARosterMustMatchItsBatch`; round: `TestTrapNothingPassesOfAnEntryThatHasLied` |
+| The quota stops an honest entry, or does not stop a liar | ledger: `TestTrapAnHonestEntryNeverReachesItsQuota`, `TestTrapALiarsRostersRunOut`, `TestVoidItems`. They missed [three bugs](bugs/bug-600-liars-rosters.md) |
+| A bucket's own coin is known too soon, its witness leaves out earlier buckets, or it convicts before the verdict | **None**: buckets are not audited one by one. For the round's one coin, round: `TestTrapNoAuditBeginsUntilFiveLedgersHaveTheSameClose`; simulation: `TestNothingIsOpenedWithOnlyTwoContributions` |
+| A client tries another server after one slow block | client: `TestTrapOneSlowBlockCausesNoSecondClaim` |
+
+## Fronts, long rounds and the way in
+
+These were matched by the tests' names, and no defence was taken out. Some were also [tried on the real programs](attacking-the-programs.md).
+
+| trap | tests |
+| --- | --- |
+| A peer accepts a front's certificate or key | `TestNoOtherDiallerAcceptsAFront`, `TestAFrontIsNoPeerAndAPeerIsNoFront` |
+| A server vouches though its fronts are dead or full | `TestTrapDeadFrontsKeepAServerFromVouching`, `TestTrapAFullFrontKeepsAServerFromVouchingButStrangersFillNone` |
+| The clients of two dead servers cannot all shake hands elsewhere | **None** at full size: it is a matter of sizing |
+| A visit shows that a post was written, or how long its owner stayed | `TestTrapAVisitIsTheSameWhateverItsOwnerDoes`, `TestAVisitorsPostGoesAtTheNextVisitWithTheDefaultGuards` |
+| A retry costs a day, or goes before the last round is settled | `TestTrapAPostIsRetriedInTheNextLongRoundBecauseAllSettleFirst` |
+| More than two servers are rebuilt in one round | `TestRoundsOfADay`, `TestALongRoundOutlastsItsServers`, `TestTrapAClientSealsToANewKeyThatItsEntryHides` |
+| Secrets outlast a long round | `TestTrapASeizedDiskOpensNoRoundOfOverAnHourAgo`, `TestRoundsOfADay`; `TestNoDiskOpensTheFirstDayOnceItHasEnded` is marked |
+| Opening, a change, or a guard costs days | `TestTrapOpeningAndChangingCostNoDays`, `TestAVisitingNewcomerWaitsAnHourAtMost` |
+| A break of seconds cancels a day, or one of hours does not | `TestTrapALongRoundIsJudgedByTheShareThatWasLost` |
+| The page urges a source to hurry back | **None.** Its English text says "Do not hurry" |
+| A door admits without limit, or records who came | `TestTheDailyLimitOutlastsARestartAndEndsAtMidnight`, `TestADoorLetsAReaderInAndKeepsNothingOfThem`, `TestASerialDoesNotShowWhenItWasGiven` |
+| The bulletin's site links to a door | `TestNewsroomsAreNamedAndNeverLinked` |
+| The browser stops an idle extension | `TestTrapAnExtensionStaysWithNoTab` |
+| An extension's keep-alive or icon depends on a post | `TestTrapEveryCallOfTheBrowserIsKnown` |

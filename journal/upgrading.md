@@ -83,4 +83,15 @@ It took 26 s on four cores, beside the two builds. The other tests in that packa
 
 Once, by hand, the same test began with b1f8cdc, had whole tables, changed its era under cd2b45a, and restarted a fenced old server. It passed.
 
+Three federations were later upgraded by the changelog alone, with the real old programs:
+
+| from, and to | what it had | result |
+| --- | --- | --- |
+| b1f8cdc, by way of cd2b45a, to 8cb11320 | nine members, a removal, a cancelled invitation, a mirror, three withholdings, three waiting posts, and a saved post whose round the stop aborted | All whole. Every old round was equal, and verified. The four posts asked for their owners' word |
+| cd2b45a to 8cb11320 | the same, but the saved post was in the era's last round, and two operators did not vote | All whole. The three waiting posts had missed 20 rounds, and asked |
+| cd2b45a to a866749e, with a period of 65 s | five posts queued in one client | Two came out before, and three by themselves afterwards, once each |
+
+Each post that was sent again came out once, except two that still waited for a crowd of 100.
+The changelog had said to give out the new client first, and not when to start it. One that starts too soon cannot post, and its folder cannot go back.
+
 Not run: a lying server during the upgrade, an upgrade under load, and systemd's restart.

@@ -1,7 +1,7 @@
 # Ending a stuck round
 
 **Five operators can void a round that cannot be opened.** The log chooses between the record with the posts and the void one, and no server signs before that.
-It costs one more block in every published round: 0.3 s, with the servers 150 ms apart. [The protocol](../docs/protocol.md#confirming-or-voiding-a-round) has the rules.
+It costs one more block in every published round: 0.3 s, with the servers 150 ms apart. [The protocol](../docs/protocol/round.md#confirming-or-voiding-a-round) has the rules.
 
 ## The problem
 

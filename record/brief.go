@@ -3,9 +3,11 @@ package record
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/mod/sumdb/tlog"
@@ -14,8 +16,8 @@ import (
 )
 
 // A Brief is a round without its posts: all that a client needs to take part,
-// in a few hundred bytes. It carries the hashes of the posts and of their
-// digests, so either can be fetched later, from anyone, and checked against it.
+// in a few hundred bytes. It carries the hashes of the posts, of their digests
+// and of the sealing keys, so each can be fetched later, from anyone, and checked against it.
 type Brief struct {
 	Record Record // with no Posts
 	Listed int    // how many posts the round has
@@ -43,7 +45,7 @@ func (r *Record) unsignedBrief(fed *federation.Federation) *Brief {
 	b := &Brief{Record: *r, Listed: len(r.Posts),
 		postsHash:   hashBytes(postsLabel, fed.ID(), hashes),
 		digestsHash: hashBytes(digestsLabel, fed.ID(), digestsOf(hashes))}
-	b.Record.Posts = nil
+	b.Record.Posts, b.Record.keysHash = nil, r.KeysHash(fed)
 	return b
 }
 
@@ -53,7 +55,7 @@ func (b *Brief) Verify(fed *federation.Federation) error {
 	if len(signers) < federation.Quorum {
 		return fmt.Errorf("round %d has %d co-signers, and needs %d", b.Record.Number, len(signers), federation.Quorum)
 	}
-	body := checkpointBody(fed, b.Record.Number, b.leafHash(fed), b.proof)
+	body := checkpointBody(fed, b.Record.Number, b.LeafHash(fed), b.proof)
 	for _, server := range signers {
 		if err := verifyWitness(fed.At(b.Record.Number), server, body, b.cosignatures[server-1]); err != nil {
 			return err
@@ -62,7 +64,8 @@ func (b *Brief) Verify(fed *federation.Federation) error {
 	return nil
 }
 
-func (b *Brief) leafHash(fed *federation.Federation) tlog.Hash { return tlog.RecordHash(b.leaf(fed)) }
+// LeafHash returns the hash of the round's leaf.
+func (b *Brief) LeafHash(fed *federation.Federation) tlog.Hash { return tlog.RecordHash(b.leaf(fed)) }
 
 // CheckDigests returns an error unless digests are exactly the round's.
 func (b *Brief) CheckDigests(fed *federation.Federation, digests Digests) error {
@@ -100,31 +103,39 @@ func (b *Brief) WithPosts(fed *federation.Federation, encoded []byte) (*Record, 
 }
 
 // Bytes encodes the brief. For someone who has the round before, pass that as
-// previous: the encoding then leaves out the proof, and every sealing key that
-// has not changed. Otherwise pass nil.
+// previous: the encoding then has only the change in each number, and leaves out the proof, and the
+// hash of the sealing keys if that has not changed. Otherwise pass nil.
 func (b *Brief) Bytes(previous *Brief) []byte {
 	var out cryptobyte.Builder
-	b.Record.addNumbers(&out)
-	b.Record.addConvicted(&out)
-	out.AddUint32(uint32(b.Listed))
+	base := previous.numbers()
+	for i, n := range b.numbers() {
+		addVarint(&out, n-base[i])
+	}
+	addVarint(&out, int64(len(b.Record.Convicted)))
+	var last uint32
+	for _, client := range b.Record.Convicted {
+		addVarint(&out, int64(client-last))
+		last = client
+	}
+	out.AddBytes(b.Record.Sum[:])
 	out.AddBytes(b.postsHash[:])
 	out.AddBytes(b.digestsHash[:])
 
-	keys, known := b.Record.Next.SealingKeys, previous.sealingKeys()
-	changed := serverBitmap(func(i int) bool { return !bytes.Equal(keys[i], known[i]) })
-	out.AddUint8(changed)
-	for i, key := range keys {
-		if changed>>i&1 == 1 {
-			out.AddUint16(uint16(len(key)))
-			out.AddBytes(key)
-		}
+	if previous != nil && previous.Record.keysHash == b.Record.keysHash {
+		out.AddUint8(0)
+	} else {
+		out.AddUint8(1)
+		out.AddBytes(b.Record.keysHash[:])
 	}
 	if previous == nil {
 		addProof(&out, b.proof)
 	}
 	out.AddUint8(serverBitmap(func(i int) bool { return b.cosignatures[i] != nil }))
 	for _, signature := range b.cosignatures {
-		out.AddBytes(signature)
+		if signature != nil { // it begins with a time, which is sent as the seconds since the close
+			addVarint(&out, int64(binary.BigEndian.Uint64(signature))-b.Record.Closed.Unix())
+			out.AddBytes(signature[8:])
+		}
 	}
 	return out.BytesOrPanic()
 }
@@ -134,27 +145,30 @@ func (b *Brief) Bytes(previous *Brief) []byte {
 func ParseBrief(fed *federation.Federation, encoded []byte, previous *Brief) (*Brief, error) {
 	b, s := new(Brief), cryptobyte.String(encoded)
 	r := &b.Record
-	ok := len(encoded) <= MaxBrief && r.readNumbers(&s) && r.readConvicted(&s) && readInt(&s, &b.Listed) &&
-		s.CopyBytes(b.postsHash[:]) && s.CopyBytes(b.digestsHash[:])
+	ok := len(encoded) <= MaxBrief && b.readNumbers(&s, previous.numbers()) && b.readConvicted(&s) &&
+		s.CopyBytes(r.Sum[:]) && s.CopyBytes(b.postsHash[:]) && s.CopyBytes(b.digestsHash[:])
 
-	r.Next.SealingKeys = previous.sealingKeys()
-	ok = ok && readServerBitmap(&s, func(i int) bool {
-		r.Next.SealingKeys[i] = nil
-		return readBytes(&s, &r.Next.SealingKeys[i])
-	})
+	if previous != nil {
+		r.keysHash = previous.Record.keysHash
+	}
+	var newKeys uint8
+	ok = ok && s.ReadUint8(&newKeys) && (newKeys == 0 || s.CopyBytes(r.keysHash[:]))
 	if previous == nil {
 		ok = ok && readProof(&s, &b.proof)
 	} else {
 		ok = ok && r.Number == previous.Record.Number+1
-		b.proof = nextProof(previous.Record.Number, previous.leafHash(fed), previous.proof)
+		b.proof = nextProof(previous.Record.Number, previous.LeafHash(fed), previous.proof)
 	}
 	ok = ok && readServerBitmap(&s, func(i int) bool {
 		b.cosignatures[i] = make([]byte, cosignatureSize)
-		return s.CopyBytes(b.cosignatures[i])
+		sinceClose, ok := readVarint(&s)
+		binary.BigEndian.PutUint64(b.cosignatures[i], uint64(r.Closed.Unix()+sinceClose))
+		return ok && s.CopyBytes(b.cosignatures[i][8:])
 	})
 
-	// Encoding it again refuses trailing bytes, and a key that was sent needlessly.
-	if !ok || len(b.proof) != bits.OnesCount64(r.Number) || b.Listed > MaxPosts ||
+	// Encoding it again refuses trailing bytes, a number that is padded or does not fit its field, and a
+	// hash that was sent needlessly.
+	if !ok || len(b.proof) != bits.OnesCount64(r.Number) || uint(b.Listed) > MaxPosts || r.keysHash == [32]byte{} ||
 		!bytes.Equal(b.Bytes(previous), encoded) {
 		return nil, errors.New("the brief is cut short or malformed")
 	}
@@ -164,12 +178,58 @@ func ParseBrief(fed *federation.Federation, encoded []byte, previous *Brief) (*B
 	return b, nil
 }
 
-// sealingKeys returns the keys in b's terms, or none if b is nil.
-func (b *Brief) sealingKeys() (keys [numServers][]byte) {
-	if b != nil {
-		keys = b.Record.Next.SealingKeys
+type briefNumbers [10]int64
+
+// numbers returns zeros for a nil brief.
+func (b *Brief) numbers() briefNumbers {
+	if b == nil {
+		return briefNumbers{}
 	}
-	return keys
+	r := &b.Record
+	return briefNumbers{
+		int64(r.Number), int64(r.Outcome), int64(r.Participants), int64(r.Count), int64(r.Unrecovered),
+		r.Closed.UnixMilli(), r.Next.Deadline.UnixMilli(), int64(r.Next.Capacity), int64(r.Next.Chance), int64(b.Listed),
+	}
+}
+
+// readNumbers reads how each number differs from that in n.
+func (b *Brief) readNumbers(s *cryptobyte.String, n briefNumbers) bool {
+	ok := true
+	for i := 0; i < len(n) && ok; i++ {
+		var change int64
+		change, ok = readVarint(s)
+		n[i] += change
+	}
+	r := &b.Record
+	r.Number, r.Outcome, r.Participants, r.Count, r.Unrecovered = uint64(n[0]), Outcome(n[1]), int(n[2]), int(n[3]), int(n[4])
+	r.Closed, r.Next.Deadline = time.UnixMilli(n[5]).UTC(), time.UnixMilli(n[6]).UTC()
+	r.Next.Capacity, r.Next.Chance, b.Listed = int(n[7]), uint32(n[8]), int(n[9])
+	return ok
+}
+
+// readConvicted reads how many are convicted, and how far each number is from the one before.
+func (b *Brief) readConvicted(s *cryptobyte.String) bool {
+	count, ok := readVarint(s)
+	if count > MaxConvicted {
+		return false
+	}
+	for client := uint32(0); count > 0 && ok; count-- {
+		var gap int64
+		gap, ok = readVarint(s)
+		client += uint32(gap)
+		b.Record.Convicted = append(b.Record.Convicted, client)
+	}
+	return ok
+}
+
+func addVarint(b *cryptobyte.Builder, n int64) {
+	var buffer [binary.MaxVarintLen64]byte
+	b.AddBytes(binary.AppendVarint(buffer[:0], n))
+}
+
+func readVarint(s *cryptobyte.String) (n int64, ok bool) {
+	n, size := binary.Varint(*s)
+	return n, size > 0 && s.Skip(size)
 }
 
 // serverBitmap returns a byte whose bit i is isSet(i). Bit i stands for server i+1.

@@ -25,12 +25,13 @@ func TestBriefsChainFromRoundToRound(t *testing.T) {
 		sent := log.Add(r, 1, 2, 4, 5, 6, 7).Brief(fed)
 		encoded := sent.Bytes(previous)
 		got, err := record.ParseBrief(fed, encoded, previous)
-		r.Posts = nil
-		if err != nil || got.Verify(fed) != nil || !reflect.DeepEqual(got.Record, r) || got.Listed != 2 {
+		hash := r.KeysHash(fed)
+		r.Posts, r.Next.SealingKeys = nil, [7][]byte{}
+		if err != nil || got.Verify(fed) != nil || !bytes.Equal(got.Record.Marshal(), r.Marshal()) || got.Record.KeysHash(fed) != hash || got.Listed != 2 {
 			t.Fatalf("round %d: %+v, %v", n, got, err)
 		}
-		if rest := len(encoded) - len(keys[n%7]); rest > 513 {
-			t.Errorf("round %d takes %d bytes beside its new key", n, rest)
+		if changed := previous == nil || previous.Record.KeysHash(fed) != hash; len(encoded) > 482 || !changed && len(encoded) > 440 {
+			t.Errorf("round %d takes %d bytes", n, len(encoded))
 		}
 		previous = got
 	}
@@ -61,7 +62,7 @@ func TestEveryByteOfABriefIsSigned(t *testing.T) {
 func TestTrapPostWithheldFromDigestsOrPosts(t *testing.T) {
 	_, r := sample()
 	brief := r.Brief(fed)
-	if got, digests, err := brief.WithPosts(fed, r.PostBytes()); err != nil || !reflect.DeepEqual(got, &r.Record) || brief.CheckDigests(fed, digests) != nil {
+	if got, digests, err := brief.WithPosts(fed, r.PostBytes()); err != nil || !reflect.DeepEqual(got.Posts, r.Posts) || got.Digest(fed) != r.Digest(fed) || brief.CheckDigests(fed, digests) != nil {
 		t.Fatalf("the true posts: %v", err)
 	}
 	for i := range r.Posts {
@@ -115,4 +116,31 @@ func FuzzParseBrief(f *testing.F) {
 			t.Fatal("a forgery")
 		}
 	})
+}
+
+// A conviction may take one byte on the wire, and takes four in memory.
+func TestABriefWithTooManyConvictionsIsNotRead(t *testing.T) {
+	_, r := sample()
+	b := r.Brief(fed)
+	b.Record.Convicted = make([]uint32, record.MaxConvicted+1)
+	encoded := b.Bytes(nil)
+	if n := testing.AllocsPerRun(1, func() { record.ParseBrief(fed, encoded, nil) }); n > 15 {
+		t.Errorf("%v allocations", n)
+	}
+}
+
+func TestTheLongestBriefIsRead(t *testing.T) {
+	_, r := sample()
+	b, client := r.Brief(fed), uint32(0)
+	b.Record.Convicted = nil
+	for i := range record.MaxConvicted {
+		if client += 1 << 6; i < (1<<32-1-record.MaxConvicted<<6)/(1<<13-1<<6) { // as many gaps of three bytes as fit
+			client += 1<<13 - 1<<6
+		}
+		b.Record.Convicted = append(b.Record.Convicted, client)
+	}
+	encoded := b.Bytes(nil)
+	if _, err := record.ParseBrief(fed, encoded, nil); err != nil || len(encoded) < record.MaxBrief-10_000 {
+		t.Errorf("%d bytes: %v", len(encoded), err)
+	}
 }

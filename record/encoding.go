@@ -20,27 +20,32 @@ const version = 1
 // The limits on a round follow from the largest federation. A limit that a real round
 // could pass would stop the bulletin for good.
 const (
-	// MaxPosts leaves room for a post from each member that can have a number.
-	MaxPosts = 500_000
+	// MaxCrowd is the most clients in a round that is opened. The ledger aborts one that has more.
+	MaxCrowd = 1 << 20
+	// MaxPosts leaves room for a post from each of them.
+	MaxPosts = MaxCrowd
 	// MaxUnprovenPosts is how many posts a reader makes room for on one server's word. For more, it
 	// first checks that five servers have signed a round that lists so many.
 	MaxUnprovenPosts = 1 << 17
-	// MaxConvicted is the most clients that a round can have.
-	MaxConvicted = 500_000
+	// MaxConvicted leaves room to convict them all.
+	MaxConvicted = MaxCrowd
 
 	maxFixed    = 256 // numbers, lengths and hashes
 	maxPost     = 1 + MaxText + 7
 	maxKeys     = numServers * (2 + math.MaxUint16)
 	maxEvidence = 1 + 64*tlog.HashSize + 2 + math.MaxUint16 // a proof and a checkpoint
 
-	// MaxBrief bounds an encoded brief, and a round without its posts: 2.5 MB.
-	MaxBrief = maxFixed + 4*MaxConvicted + maxKeys + maxEvidence
-	// MaxRound bounds an encoded round: 86.5 MB.
-	MaxRound = MaxBrief + MaxPosts*maxPost
+	maxWithoutPosts = maxFixed + 4*MaxConvicted + maxKeys + maxEvidence
+
+	// MaxBrief bounds an encoded brief: 2.6 MB. The gap between two convicted numbers takes two bytes at most,
+	// and one more for each 2^13 of its length. All else is under 4 KiB.
+	MaxBrief = 2*MaxConvicted + 1<<(32-13) + 4<<10
+	// MaxRound bounds an encoded round: 181 MB.
+	MaxRound = maxWithoutPosts + MaxPosts*maxPost
 )
 
 // MaxSize bounds an encoded round of so many participants, each of whom has one post at most.
-func MaxSize(participants int) int { return MaxBrief + min(participants, MaxPosts)*maxPost }
+func MaxSize(participants int) int { return maxWithoutPosts + min(participants, MaxPosts)*maxPost }
 
 // Marshal returns the record's canonical binary encoding, which is a prefix of [Round.Bytes].
 func (r *Record) Marshal() []byte {
@@ -175,9 +180,11 @@ func (r *Record) readNumbers(s *cryptobyte.String) bool {
 
 func (r *Record) addConvicted(b *cryptobyte.Builder) {
 	b.AddUint32(uint32(len(r.Convicted)))
+	list := make([]byte, 0, 4*len(r.Convicted))
 	for _, client := range r.Convicted {
-		b.AddUint32(client)
+		list = binary.BigEndian.AppendUint32(list, client)
 	}
+	b.AddBytes(list)
 }
 
 func (r *Record) readConvicted(s *cryptobyte.String) bool {
@@ -185,6 +192,7 @@ func (r *Record) readConvicted(s *cryptobyte.String) bool {
 	if !readInt(s, &n) {
 		return false
 	}
+	r.Convicted = slices.Grow(r.Convicted, min(n, len(*s)/4))
 	for range n {
 		var client uint32
 		if !s.ReadUint32(&client) {

@@ -18,7 +18,7 @@ type Head struct {
 
 // Head returns the head of the brief's round.
 func (b *Brief) Head(fed *federation.Federation) Head {
-	h := Head{Round: b.Record.Number, Root: rootHash(b.leafHash(fed), b.proof)}
+	h := Head{Round: b.Record.Number, Root: rootHash(b.LeafHash(fed), b.proof)}
 	for i, signature := range b.cosignatures {
 		copy(h.Cosignatures[i][:], signature)
 	}

@@ -37,14 +37,22 @@ func (brief *Brief) leaf(fed *federation.Federation) []byte {
 	b.AddUint32(uint32(brief.Listed))
 	for _, hash := range [][32]byte{
 		hashList("lanternwall/v1 record convicted\x00", id, r.addConvicted),
-		// Five keys may be the same in two eras. This keeps a round from verifying for
-		// someone who would read its terms by the rules of an earlier era.
-		hashList("lanternwall/v1 record sealing keys\x00", fed.At(r.Number).EraID(), r.addSealingKeys),
+		r.KeysHash(fed),
 		brief.postsHash, brief.digestsHash,
 	} {
 		b.AddBytes(hash[:])
 	}
 	return b.BytesOrPanic()
+}
+
+// KeysHash returns the hash that stands for the sealing keys in the record's leaf and brief.
+func (r *Record) KeysHash(fed *federation.Federation) [32]byte {
+	if r.keysHash != [32]byte{} {
+		return r.keysHash
+	}
+	// Five keys may be the same in two eras. The era's ID keeps a round from verifying for
+	// someone who would read its terms by the rules of an earlier era.
+	return hashList("lanternwall/v1 record sealing keys\x00", fed.At(r.Number).EraID(), r.addSealingKeys)
 }
 
 // hashList hashes what add writes.

@@ -9,7 +9,7 @@
 // clients are sent.
 //
 // The package has no clock, disk or socket. Its formats are specified in
-// docs/protocol.md, "Records and the bulletin".
+// docs/protocol/records.md, "Records and the bulletin".
 package record
 
 import (
@@ -77,7 +77,7 @@ type Terms struct {
 	Deadline    time.Time          // when the round stops taking submissions
 	Capacity    int                // the posts that a whole table is made for; zero with factored tables
 	Chance      uint32             // out of Certain: how likely a waiting post is to be sent
-	SealingKeys [numServers][]byte // indexed by server-1; nil if the server has none
+	SealingKeys [numServers][]byte // indexed by server-1; nil if the server has none, and all nil in a parsed [Brief]
 }
 
 // None reports whether the round takes no submissions. It is then one of the two that
@@ -97,15 +97,16 @@ const (
 	GaveUp            // the servers reached no verdict in time
 	Stalled           // the servers could not take uploads for much of its time
 	Voided            // its texts could not be opened, and five operators ended it
+	RootsLost         // the servers have lost secrets that clients dealt, and every client deals again
 )
 
 var outcomeNames = [...]string{
 	Published: "published", Opening: "opening", TooFew: "too_few", Overfull: "overfull",
-	GaveUp: "gave_up", Stalled: "stalled", Voided: "voided",
+	GaveUp: "gave_up", Stalled: "stalled", Voided: "voided", RootsLost: "roots_lost",
 }
 
 // Valid reports whether o is one of the outcomes.
-func (o Outcome) Valid() bool { return Published <= o && o <= Voided }
+func (o Outcome) Valid() bool { return Published <= o && o <= RootsLost }
 
 // String returns the outcome's name in JSON, logs and metrics.
 func (o Outcome) String() string {
@@ -138,6 +139,8 @@ func (o Outcome) Reason() string {
 		return "the servers were held up and many could not join, so nothing was opened"
 	case Voided:
 		return "the servers could not finish it, and five operators ended it without its posts"
+	case RootsLost:
+		return "the servers had lost keys that clients need to take part, so nothing was opened"
 	}
 	return ""
 }
@@ -160,6 +163,8 @@ type Record struct {
 	Closed time.Time // when the round closed, by the servers' common log
 	Next   Terms     // the terms of round Number+2
 	Posts  []Post    // sorted; none unless the outcome is Published
+
+	keysHash [32]byte // stands for Next.SealingKeys in a record that came as a [Brief]; zero in any other
 }
 
 // Has reports whether the record lists post, with that very nonce.

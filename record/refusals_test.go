@@ -158,11 +158,17 @@ func TestMalformedBriefs(t *testing.T) {
 		corrupt  func(*record.Brief)
 		more     []byte
 	}{
-		"a byte more":        {nil, func(*record.Brief) {}, []byte{0}},
-		"too many posts":     {nil, func(b *record.Brief) { b.Listed = record.MaxPosts + 1 }, nil},
-		"no outcome":         {nil, func(b *record.Brief) { b.Record.Outcome = 0 }, nil},
-		"too long a proof":   {nil, func(b *record.Brief) { b.Record.Number = 4 }, nil},
-		"not the next round": {log.Rounds[2].Brief(fed), func(b *record.Brief) { b.Record.Number = 5 }, nil},
+		"a byte more": {nil, func(*record.Brief) {}, []byte{0}},
+		"no hash of the keys": {nil, func(b *record.Brief) {
+			r := b.Record
+			b.Record = record.Record{Number: r.Number, Verdict: r.Verdict, Closed: r.Closed, Next: r.Next}
+		}, nil},
+		"too many posts":           {nil, func(b *record.Brief) { b.Listed = record.MaxPosts + 1 }, nil},
+		"fewer than no posts":      {nil, func(b *record.Brief) { b.Listed = -1 }, nil},
+		"convictions out of order": {nil, func(b *record.Brief) { b.Record.Convicted = []uint32{2, 1} }, nil},
+		"no outcome":               {nil, func(b *record.Brief) { b.Record.Outcome = 0 }, nil},
+		"too long a proof":         {nil, func(b *record.Brief) { b.Record.Number = 4 }, nil},
+		"not the next round":       {log.Rounds[2].Brief(fed), func(b *record.Brief) { b.Record.Number = 5 }, nil},
 	} {
 		b := log.Rounds[3].Brief(fed)
 		test.corrupt(b)

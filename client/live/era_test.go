@@ -25,7 +25,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
-// replace does what docs/operators.md says, with the votes of servers 3 to 7.
+// replace does what docs/operators/changes.md says, with the votes of servers 3 to 7.
 func replace(t *testing.T, n *localnet.Net, a operator.ChangeRequest, port localnet.Port) federation.ServerCard {
 	dir, file := filepath.Join(n.Dir, "newcomer"+strconv.Itoa(a.Seat)), filepath.Join(n.Home(3), homedir.FederationFile)
 	if err := operator.Init(dir, operator.Site{Name: "Newcomer", Host: "127.0.0.1", Port: n.Addresses.Number(a.Seat, port)}); err != nil {

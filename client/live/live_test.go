@@ -57,9 +57,8 @@ func (s *source) WriteFile(name string, data []byte) error {
 
 type recordingConn struct {
 	wire.Conn
-	s        *source
-	server   int
-	uploaded uint64 // the last round whose packets went this way
+	s      *source
+	server int
 }
 
 func (c *recordingConn) Receive(limit int) (wire.Message, error) {
@@ -77,17 +76,14 @@ func (c *recordingConn) Send(m wire.Message) error {
 	var encoded bytes.Buffer
 	wire.Write(&encoded, m)
 	c.s.mu.Lock()
-	if _, ok := m.(*wire.Offer); ok && len(c.s.synced) > 0 {
+	_, isOffer := m.(*wire.Offer)
+	upload, isUpload := m.(*wire.Upload)
+	if (isOffer || isUpload) && len(c.s.synced) > 0 {
 		c.s.round = c.s.Status().Round
 		c.s.did[c.s.round], c.s.synced = c.s.synced, nil
 	}
-	// Packets leave out what they share with the last on their connection. So their
-	// sizes compare only where that carried the round before.
-	if _, ok := m.(*wire.Packets); ok && c.uploaded != c.s.round {
-		if c.uploaded+1 != c.s.round {
-			c.s.did[c.s.round] = append(c.s.did[c.s.round], "after a gap")
-		}
-		c.uploaded = c.s.round
+	if isUpload && upload.Deal != nil { // so that the round is not taken for a plain one
+		c.s.did[c.s.round] = append(c.s.did[c.s.round], "deals")
 	}
 	c.s.did[c.s.round] = append(c.s.did[c.s.round], fmt.Sprintf("%T %d", m, encoded.Len()))
 	c.s.mu.Unlock()
@@ -174,8 +170,8 @@ func join(t *testing.T, cfg client.Config, invitation *federation.Invitation) *s
 func TestWithRealServers(t *testing.T) {
 	slowtest.Mark(t)
 	for tables, plain := range map[federation.Tables]int{
-		federation.Factored: 3, // a sync, an offer, the packets
-		federation.Whole:    4, // and a ciphertext
+		federation.Factored: 2, // a sync and an upload
+		federation.Whole:    4, // and an offer and a ciphertext
 	} {
 		t.Run(string(tables), func(t *testing.T) { testWithRealServers(t, startServers(t, tables), plain) })
 	}
@@ -287,7 +283,10 @@ func testWithRealServers(t *testing.T, n *localnet.Net, plain int) {
 	})
 }
 
-func failedOver(did []string) bool { return strings.Count(strings.Join(did, ""), "Offer") > 1 }
+func failedOver(did []string) bool {
+	all := strings.Join(did, "")
+	return strings.Count(all, "Offer") > 1 || strings.Count(all, "Upload") > 1
+}
 
 func listening(address string) bool {
 	conn, err := net.Dial("tcp", address)

@@ -103,7 +103,7 @@ func TestTrapNobodyBecomesAClientsOnlyWayIn(t *testing.T) {
 	}
 }
 
-// moveServer does what docs/operators.md says, and returns the server's new card.
+// moveServer does what docs/operators/changes.md says, and returns the server's new card.
 func moveServer(t *testing.T, n *localnet.Net, number int) federation.ServerCard {
 	dir, at := n.Home(number), func(port localnet.Port) string { return n.Addresses.Local(number, localnet.Spare+port) }
 	n.Server(number).Stop()

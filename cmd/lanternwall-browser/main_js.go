@@ -3,7 +3,7 @@
 // scripts around it.
 //
 // The tab sends it requests as messages, and each gets one reply. This program handles "start",
-// "lock", "discard", "forget" and "status". It passes the rest to package view, which both clients share.
+// "stop", "lock", "discard", "forget" and "status". It passes the rest to package view, which both clients share.
 package main
 
 import (
@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"slices"
 	"sync"
 	"syscall/js"
 
@@ -23,7 +24,7 @@ import (
 )
 
 func main() {
-	p := new(program)
+	p := &program{stop: func() error { return nil }}
 	js.Global().Set("onmessage", js.FuncOf(func(_ js.Value, args []js.Value) any {
 		m := args[0].Get("data")
 		go func() {
@@ -37,9 +38,11 @@ func main() {
 	select {}
 }
 
-// A program needs no mutex: the tab sends nothing else while a "start", "lock" or "forget" request is
-// unanswered.
+// A program may have several pages, in an extension. A browser runs one goroutine at a time, until
+// it blocks, so only commands need mu.
 type program struct {
+	mu sync.Mutex
+
 	folder     abfile.Folder
 	passphrase string
 	client     *client.Client
@@ -49,7 +52,7 @@ type program struct {
 
 type request struct {
 	Federation string // the ID of the federation that the site was written for
-	Newsroom   string // the key of the site's newsroom
+	Newsroom   string // the key of the site's newsroom; empty in an extension, which is for all
 	Invitation string
 	Passphrase string
 	Read       bool
@@ -60,37 +63,47 @@ type request struct {
 type outcome struct {
 	Problem string `json:"problem"`
 	Detail  string `json:"detail"`
+	Again   bool   `json:"again"`   // the same request may work later
 	Unspent bool   `json:"unspent"` // the invitation was not used: the browser was a member already
 }
 
 func (p *program) answer(method, target string, body []byte) (status int, reply []byte) {
-	switch target {
-	case "start", "lock", "discard", "forget":
-	case "status": // for the loader, for the drill, and for measuring how late a table leaves
-		s := p.client.Status()
-		reply, _ = json.Marshal(map[string]any{
-			"number": s.Number, "moment": s.UploadAt.Add(-s.ClockError).UnixMicro(), "ended": hasEnded(s),
-		})
-		return 200, reply
-	default:
-		return p.view.Answer(context.Background(), method, target, body)
-	}
 	var r request
 	var o outcome
+	command := map[string]func() error{
+		"start":   func() (err error) { o.Unspent, err = p.start(r); return err },
+		"stop":    p.stop,
+		"lock":    func() error { return p.lock(r.Passphrase) },
+		"discard": p.discardQueue,
+		"forget":  p.forget,
+	}[target]
+	if command == nil {
+		return p.query(method, target, body)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	err := json.Unmarshal(body, &r)
-	if err == nil && target == "start" {
-		o.Unspent, err = p.start(r)
-	} else if err == nil && target == "lock" {
-		err = p.lock(r.Passphrase)
-	} else if err == nil && target == "forget" {
-		err = p.forget()
-	} else if err == nil {
-		err = p.discardQueue()
+	if err == nil {
+		err = command()
 	}
 	if err != nil {
 		o.Problem, o.Detail = problemName(err), err.Error()
+		o.Again = slices.Contains([]string{"failed", "unreachable", "stalled", "version"}, o.Problem)
 	}
 	reply, _ = json.Marshal(o)
+	return 200, reply
+}
+
+func (p *program) query(method, target string, body []byte) (status int, reply []byte) {
+	if p.client == nil {
+		return 503, []byte(`{"error":"the client has not started"}`)
+	} else if target != "status" {
+		return p.view.Answer(context.Background(), method, target, body)
+	}
+	s := p.client.Status() // for the loader, for the drill, and for measuring how late a table leaves
+	reply, _ = json.Marshal(map[string]any{
+		"number": s.Number, "moment": s.UploadAt.Add(-s.ClockError).UnixMicro(), "ended": hasEnded(s),
+	})
 	return 200, reply
 }
 
@@ -111,16 +124,17 @@ func (p *program) discardQueue() error {
 	return p.folder.WriteFile(folder.ChangesFile, nil)
 }
 
-// hasEnded reports whether three servers say that the key can never take part again.
+// hasEnded reports whether three servers say that the key can never take part.
 func hasEnded(s client.Status) bool {
-	return s.Problem == client.ErrRemoved || s.Problem == client.ErrExcluded
+	refused := s.Problem == client.ErrUsed || s.Problem == client.ErrCancelled || s.Problem == client.ErrInvalid
+	return s.Problem == client.ErrRemoved || s.Problem == client.ErrExcluded || refused && !s.Enrolled
 }
 
 // forget stops the client and deletes its key and its queue, so that the browser can join again.
 // The changes go before the key, because under another key they would count as damaged.
 func (p *program) forget() error {
 	p.stop() // its last write is of no more use
-	for _, name := range []string{folder.ChangesFile, folder.IdentityFile, folder.OutboxFile, folder.FederationFile} {
+	for _, name := range []string{folder.ChangesFile, folder.IdentityFile, folder.OutboxFile, folder.FederationFile, folder.KeysFile} {
 		if err := p.folder.WriteFile(name, nil); err != nil {
 			return err
 		}
@@ -141,18 +155,21 @@ func (r request) checkInvitation() error {
 	if err != nil {
 		return errLink
 	}
-	if hex.EncodeToString(inv.Federation[:]) != r.Federation || hex.EncodeToString(inv.Newsroom) != r.Newsroom {
+	if hex.EncodeToString(inv.Federation[:]) != r.Federation || r.Newsroom != "" && hex.EncodeToString(inv.Newsroom) != r.Newsroom {
 		return errForeign
 	}
 	return nil
 }
 
-// start joins if need be, and runs the client.
+// start joins if need be, and runs the client unless it has been started already.
 func (p *program) start(r request) (unspent bool, err error) {
 	if r.Invitation != "" { // before the folder is read, so that a member's browser refuses a bad link too
 		if err := r.checkInvitation(); err != nil {
 			return false, err
 		}
+	}
+	if p.client != nil {
+		return r.Invitation != "", nil
 	}
 	v := view.New(view.Options{Browser: true})
 	cfg := client.Config{Folder: &p.folder, Passphrase: r.Passphrase, Read: r.Read, WebSocket: true, OnEvent: v.Apply}

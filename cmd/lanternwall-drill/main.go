@@ -32,8 +32,8 @@ func main() {
 
 func drillCommand() *cobra.Command {
 	var (
-		out    string
-		builds []string
+		out   string
+		setup run.Setup
 	)
 	c := &cobra.Command{
 		Use:   "lanternwall-drill WORKLOAD.json --out DIR",
@@ -51,7 +51,7 @@ func drillCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			result, err := drill.Local(c.Context(), w, program, builds, out, c.OutOrStdout())
+			result, err := drill.Local(c.Context(), w, program, setup, out, c.OutOrStdout())
 			if err != nil {
 				return err
 			}
@@ -59,12 +59,14 @@ func drillCommand() *cobra.Command {
 		},
 	}
 	tablesFlag(c)
-	buildsFlag(c, &builds)
+	setupFlags(c, &setup)
 	requiredFolder(c, &out, "out", "the folder for the history and the report")
 	honest := serve.Command() // for keepers to run
 	honest.Hidden = true
-	c.AddCommand(prepareCommand(), keepCommand(), watchCommand(), swarmCommand(), mergeCommand(),
-		honest, faultyServerCommand())
+	front := &cobra.Command{Use: "front", Hidden: true}
+	front.AddCommand(serve.RunFrontCommand())
+	c.AddCommand(prepareCommand(), machineCommand(), keepCommand(), watchCommand(), swarmCommand(), mergeCommand(),
+		honest, front, faultyServerCommand())
 	return c
 }
 
@@ -85,8 +87,11 @@ func requiredFolder(c *cobra.Command, value *string, name, usage string) {
 	c.MarkFlagDirname(name)
 }
 
-func buildsFlag(c *cobra.Command, builds *[]string) {
-	c.Flags().StringSliceVar(builds, "builds", nil,
+// setupFlags adds the flags that a drill has on one machine as on many.
+func setupFlags(c *cobra.Command, setup *run.Setup) {
+	// Off by default: see [run.Setup.Enrolled].
+	c.Flags().BoolVar(&setup.Enrolled, "enrolled", false, "have the clients in the ledger beforehand, to warm up sooner")
+	c.Flags().StringSliceVar(&setup.Builds, "builds", nil,
 		"the paths `OLD,NEW` of the lanternwall programs that servers run before and after an upgrade")
 }
 
@@ -119,9 +124,12 @@ func prepareCommand() *cobra.Command {
 		},
 	}
 	tablesFlag(c)
-	buildsFlag(c, &setup.Builds)
+	setupFlags(c, &setup)
 	requiredFolder(c, &dir, "run", "the folder to write, and then copy to every machine")
 	c.Flags().StringSliceVar(&hosts, "hosts", nil, "the machines of servers 1 to 7")
+	c.Flags().StringSliceVar(&setup.FrontHosts, "front-hosts", nil,
+		"machines for fronts, dealt to servers 1 to 7 in turn (default: each server's own)")
+	c.Flags().StringSliceVar(&setup.ClientHosts, "client-hosts", nil, "the machines of the clients; the first also has the readers")
 	c.Flags().IntVar(&setup.Addresses.BasePort, "port", 7400, "the first of 256 ports to use")
 	// Off by default: see [run.Setup.RealRTT] and journal/full-links.md.
 	c.Flags().BoolVar(&setup.RealRTT, "real-rtt", false, "add no delay: the network has the workload's rtt_ms")
@@ -130,28 +138,48 @@ func prepareCommand() *cobra.Command {
 	return c
 }
 
-func keepCommand() *cobra.Command {
-	var (
-		dir, out string
-		n        int
-	)
+func machineCommand() *cobra.Command {
+	var dir, out, host string
 	c := &cobra.Command{
-		Use:   "keep --run DIR --server N --out DIR",
-		Short: "Run one server of a prepared drill, play its faults and measure it",
+		Use:   "machine --run DIR --host NAME --out DIR",
+		Short: "Run every part that a prepared drill has on one machine",
 		Args:  cobra.NoArgs,
 		RunE: func(c *cobra.Command, _ []string) error {
 			program, err := os.Executable()
 			if err != nil {
 				return err
 			}
-			name := "server" + strconv.Itoa(n)
-			return drill.RunPart(dir, out, name, func(r *run.Run, recorder *history.Recorder) error {
-				return keeper.Run(c.Context(), r, n, program, filepath.Join(out, name+".log"), recorder)
+			return drill.Machine(c.Context(), dir, host, program, out, c.OutOrStdout())
+		},
+	}
+	partFlags(c, &dir, &out)
+	c.Flags().StringVar(&host, "host", "", "this machine, as it was named to prepare")
+	c.MarkFlagRequired("host")
+	return c
+}
+
+func keepCommand() *cobra.Command {
+	var (
+		dir, out, host string
+		n              int
+	)
+	c := &cobra.Command{
+		Use:   "keep --run DIR --server N --out DIR",
+		Short: "Run one server of a prepared drill and its fronts, play their faults and measure them",
+		Args:  cobra.NoArgs,
+		RunE: func(c *cobra.Command, _ []string) error {
+			program, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			return drill.RunPart(dir, out, "server"+strconv.Itoa(n), func(r *run.Run, recorder *history.Recorder) error {
+				return keeper.Run(c.Context(), r, n, host, program, out, recorder)
 			})
 		},
 	}
 	partFlags(c, &dir, &out)
 	c.Flags().IntVar(&n, "server", 0, "the server's number, 1 to 7")
+	c.Flags().StringVar(&host, "host", "", "run what the server has on this machine (default: its own)")
 	c.MarkFlagRequired("server")
 	return c
 }
@@ -172,15 +200,15 @@ func watchCommand() *cobra.Command {
 	return c
 }
 
-// faultyServerCommand is what a keeper runs in place of a server whose clock is to be skewed, or
-// that is to turn hostile.
+// faultyServerCommand is what a keeper runs in place of a server or front that is to turn hostile, and of a
+// server whose clock is to be skewed or that has members beforehand.
 func faultyServerCommand() *cobra.Command {
 	var (
-		dir string
-		n   int
+		dir      string
+		n, front int
 	)
 	c := &cobra.Command{
-		Use:    "bent --run DIR --server N",
+		Use:    "bent --run DIR --server N --front I",
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(c *cobra.Command, _ []string) error {
@@ -188,10 +216,14 @@ func faultyServerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if front > 0 {
+				return keeper.RunFaultyFront(c.Context(), r, n, front)
+			}
 			return keeper.RunFaulty(c.Context(), r, n)
 		},
 	}
 	requiredFolder(c, &dir, "run", "the prepared folder")
 	c.Flags().IntVar(&n, "server", 0, "the server's number")
+	c.Flags().IntVar(&front, "front", 0, "the front's number, or 0 for the server itself")
 	return c
 }

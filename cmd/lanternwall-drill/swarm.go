@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 
@@ -36,6 +38,7 @@ func swarmCommand() *cobra.Command {
 				if !metered && r.Workload.Limits(workload.CPU.OfClients) {
 					return meterSwarm(c.Context(), r, filepath.Join(out, name+"-metered.log"))
 				}
+				shareMachine(of / max(len(r.ClientHosts), 1))
 				return swarm.Run(c.Context(), r, slice, of, recorder)
 			})
 		},
@@ -46,6 +49,20 @@ func swarmCommand() *cobra.Command {
 	c.Flags().BoolVar(&metered, "metered", false, "the parent process enforces the workload's cpu")
 	c.Flags().MarkHidden("metered")
 	return c
+}
+
+// shareMachine fits the runtime to a machine that has so many swarms. With many, idle threads cost CPU, and the
+// collector's usual headroom would be half of a crowd's memory. Settings in the environment come first.
+func shareMachine(swarms int) {
+	if swarms <= 2 {
+		return
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(max(2*runtime.GOMAXPROCS(0)/swarms, 2))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50)
+	}
 }
 
 // meterSwarm runs this command again as a child, and holds that to the workload's limits.
@@ -59,7 +76,7 @@ func meterSwarm(ctx context.Context, r *run.Run, log string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		quota.Enforce(ctx, r, r.Timeline(ctx), child, workload.CPU.OfClients, func(over bool) { quota.Stop(child, over) })
+		quota.Enforce(ctx, r, r.Timeline(ctx), []*localnet.Process{child}, workload.CPU.OfClients, func(over bool) { quota.Stop(child, over) })
 		<-ctx.Done()
 		child.Stop()
 	}()

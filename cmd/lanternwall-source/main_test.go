@@ -12,7 +12,7 @@ import (
 // audited. So this lists what may be there, and not what may not.
 var allowed = regexp.MustCompile(`^(github.com/lanternwall/lanternwall/(` +
 	`cmd/lanternwall-source|cmd/internal/cli|bulletin|client|federation|record|` +
-	`internal/(client/.*|factored/(claim|gf|table)|kinds/encoder|receipt|submission|update|sys/(coder|durable|envproxy|logqueue|retryafter|shell|textfile|version|wait)|ui/(page/view|words|page|sanitize|style)|whole/(field|pad|share|table|upload)|wire(/tunnel)?))|` +
+	`internal/(attendance|client/.*|factored/(claim|gf|table)|kinds/encoder|submission|update|sys/(anyaddress|coder|durable|envproxy|logqueue|retryafter|shell|textfile|version|wait)|ui/(page/view|words|page|sanitize|style)|whole/(field|pad|share|table|upload)|wire(/tunnel)?))|` +
 	`(golang.org/x/(crypto|mod|net|sys|term|text|time)|github.com/(coder/websocket|gofrs/flock|inconshreveable/mousetrap|klauspost/cpuid|` +
 	`pelletier/go-toml|spf13/cobra|spf13/pflag|transparency-dev/formats/proof|zeebo/blake3))(/.*)?)$`)
 

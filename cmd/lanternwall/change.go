@@ -77,7 +77,7 @@ func rulesCommand() *cobra.Command {
 func changeCommand(use, short string, a *operator.ChangeRequest) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Long: short + "." + changeHelp, Args: cobra.NoArgs}
 	home := folderFlag(cmd, "the server's")
-	cmd.Flags().DurationVar(&a.Period, "period", 0, "the new time between rounds (default: as before)")
+	cmd.Flags().DurationVar(&a.Period, "period", 0, operator.PeriodHelp+" (default: as before)")
 	cmd.Flags().IntVar(&a.MinCrowd, "min-crowd", 0,
 		"the new least crowd for which a round is opened (default: as before)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

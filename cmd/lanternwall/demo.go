@@ -23,9 +23,9 @@ func demoCommand() *cobra.Command {
 own, all on loopback, and says what to try. Each run begins a new federation.
 
 Once all is ready it writes DIR/federation.toml, and DIR/demo.json with the URLs
-"bulletin", "client", "metrics" and "invitation". The last is a link that runs a client
-in your browser; the demo needs Go and the repository to build that one. Your other
-client's folder is DIR/client.`,
+"bulletin", "client", "metrics", "desk", "door" and "invitation". The last two run a client
+in your browser. Unless this program is a release, that takes Go and the repository. Your
+other client's folder is DIR/client.`,
 		Args: cobra.NoArgs,
 	}
 	cmd.Flags().StringVar(&o.Dir, "dir", "demo", "keep the demo's files in `DIR`")

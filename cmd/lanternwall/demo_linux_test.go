@@ -22,6 +22,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
@@ -105,7 +106,7 @@ func (term terminal) stop(j job, signal os.Signal) {
 	}
 }
 
-type demoURLs struct{ Bulletin, Client, Metrics, Invitation string }
+type demoURLs struct{ Bulletin, Client, Metrics, Desk, Door, Invitation string }
 
 func (term terminal) demo(program ...string) (j job, urls demoURLs) {
 	term.t.Helper()
@@ -277,8 +278,17 @@ func TestDemoLeavesNothingRunning(t *testing.T) {
 		}
 		demo, _ := term.demo(c.program...)
 		demo.Process.Signal(c.signal)
-		term.until(fmt.Sprint("the end of ", c), func() bool { return term.processes() == 0 })
+		term.until(fmt.Sprint("the end of ", c), func() bool { return term.processes() == 0 && term.demoIsUnlocked() })
 	}
+}
+
+// demoIsUnlocked reports whether no process holds the demo's folder. A dying process loses its arguments before its locks.
+func (term terminal) demoIsUnlocked() bool {
+	unlock, err := durable.Lock(term.path("d"))
+	if err == nil {
+		unlock()
+	}
+	return err == nil
 }
 
 func TestDemoSparesOtherFolders(t *testing.T) {

@@ -78,7 +78,7 @@ func rulesFlags(cmd *cobra.Command) func() (federation.Federation, error) {
 	flags := cmd.Flags()
 	flags.StringVar(&rules.Name, "name", "", "the bulletin's `NAME`")
 	flags.IntVar(&rules.MinCrowd, "min-crowd", 0, "the fewest participants for which a round may be opened")
-	flags.DurationVar(&rules.Period, "period", 30*time.Second, "the time between rounds")
+	flags.DurationVar(&rules.Period, "period", 30*time.Second, operator.PeriodHelp)
 	flags.DurationVar(&rules.Absence, "absence", 0,
 		"how long a member may be away before it expires and must rejoin (default 2160h, 90 days)")
 	flags.StringVar((*string)(&rules.Tables), "tables", string(federation.DefaultTables),

@@ -12,9 +12,9 @@ import (
 )
 
 func main() {
-	root := cli.Root("To see it work on this machine, run: lanternwall demo", mirrorCommand())
+	root := cli.Root("To see it work on this machine, run: lanternwall demo", mirrorCommand(), deskCommand())
 	cli.Group(root, "For operators and newsrooms:", initCommand(), ceremonyCommand(), federationCommand(),
-		serve.Command(), statusCommand(), resumeCommand(), voteCommand(), withholdCommand(), newsroomCommand())
+		serve.Command(), frontCommand(), statusCommand(), resumeCommand(), voteCommand(), withholdCommand(), newsroomCommand(), doorCommand())
 	cli.Group(root, "To try it:", demoCommand())
 	cli.Main(root)
 }

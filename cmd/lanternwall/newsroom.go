@@ -12,7 +12,7 @@ import (
 
 func newsroomCommand() *cobra.Command {
 	return groupCommand("newsroom", "Make a newsroom's key, its invitations, and the client for browsers",
-		newsroomInitCommand(), inviteCommand(), listCommand(), cancelCommand(), pageCommand())
+		newsroomInitCommand(), inviteCommand(), stockCommand(), listCommand(), cancelCommand(), pageCommand(), extensionCommand())
 }
 
 func newsroomInitCommand() *cobra.Command {
@@ -38,6 +38,8 @@ func newsroomInitCommand() *cobra.Command {
 	return cmd
 }
 
+const fromUsage = "skip ahead to this `SERIAL`, after restoring the folder from a backup, or past cancelled ones"
+
 func inviteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "invite --home DIR --federation FILE",
@@ -53,8 +55,7 @@ With --page each is a link, which a source can open on a phone with nothing to i
 	home := folderFlag(cmd, "the newsroom's")
 	file := cmd.Flags().String("federation", "federation.toml", "the federation's `FILE`")
 	count := cmd.Flags().Int("count", 1, "how many to print")
-	from := cmd.Flags().Int("from", 0,
-		"skip ahead to this `SERIAL`, after restoring the folder from a backup, or past cancelled ones")
+	from := cmd.Flags().Int("from", 0, fromUsage)
 	page := cmd.Flags().String("page", "", "print links to this `URL`, where you host the client for browsers")
 	codes := cmd.Flags().String("qr", "", "also write each link as a QR code, into `DIR`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

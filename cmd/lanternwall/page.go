@@ -15,8 +15,8 @@ func pageCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "page --card FILE --federation FILE --out DIR",
 		Short: "Write the client for browsers, as static files to host",
-		Long: `Page builds the client as WebAssembly, and writes it with the page around it. It needs
-Go and a copy of the repository, and takes about a minute. The same commit, version of
+		Long: `Page writes the client as WebAssembly, with the page around it. A release carries both.
+Any other program needs Go, a copy of the repository and about a minute. The same commit, version of
 Go, card and federation file give the same bytes, so anyone can check what a newsroom serves.
 The page shows the name on the card, and takes only that newsroom's invitations.
 
@@ -42,7 +42,7 @@ See docs/browser.md.`,
 		} else if warning != "" {
 			fmt.Fprintln(cmd.ErrOrStderr(), "warning:", warning)
 		}
-		program, err := browser.Build(cmd.Context())
+		program, err := browser.Load(cmd.Context())
 		if err != nil {
 			return err
 		}

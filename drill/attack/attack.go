@@ -14,7 +14,6 @@ import (
 	"github.com/lanternwall/lanternwall/drill/run"
 	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -27,6 +26,9 @@ type attacker struct {
 	number      uint32
 	intercepted func() *submission.Submission // returns an honest client's submission, or nil
 	previous    *submission.Submission        // the attacker's own last honest submission
+	stolen      *submission.Submission        // the last intercepted one that had a dealing
+	senders     [2]submission.Sender          // for the attacks that send bare claims
+	dealings    int                           // how many it has spoiled
 }
 
 // Run plays one attacker until ctx ends.
@@ -48,6 +50,9 @@ func Run(ctx context.Context, r *run.Run, timeline *run.Timeline, who workload.A
 		}
 		if time.Now().After(terms.Deadline) {
 			continue
+		}
+		if s := intercepted(); s != nil && s.Dealing != nil {
+			a.stolen = s
 		}
 		f := &roundAttack{attacker: a, round: round, terms: terms, groupRand: r.Workload.GroupRand(who, round)}
 		window, cancel := context.WithDeadline(ctx, terms.Deadline)
@@ -112,8 +117,11 @@ func (a *attacker) deliver(ctx context.Context, entry int, s *submission.Submiss
 func (a *attacker) connect(
 	ctx context.Context, dial wire.DialFunc, server int, key ed25519.PrivateKey,
 ) (wire.Conn, error) {
-	card := a.run.Federation.Server(server)
-	conn, err := wire.Dial(ctx, dial, card.ClientAddress, key, card.Identity)
+	if dial == nil {
+		dial = a.run.Dial
+	}
+	fed := a.run.Federation
+	conn, err := wire.ClientPortOf(fed, server).Dial(ctx, dial, fed.Server(server).ClientAddress, key)
 	if err == nil {
 		context.AfterFunc(ctx, func() { conn.Close() })
 	}
@@ -130,7 +138,7 @@ func (a *attacker) enrol(ctx context.Context, server int) error {
 	err = conn.Send(&wire.Enrol{Enrolment: a.run.Invite(a.Index).Enrol(a.key).Bytes()})
 	for err == nil {
 		var message wire.Message
-		message, err = conn.Receive(wire.MaxControlMessage)
+		message, err = conn.Receive(wire.MaxStatus)
 		if status, ok := message.(*wire.Status); ok && status.Standing == federation.Enrolled {
 			a.number = status.Client
 			return nil
@@ -147,34 +155,39 @@ func (a *attacker) submit(ctx context.Context, dial wire.DialFunc, server int, s
 	if err != nil {
 		return err
 	}
-	err = conn.Send(&wire.Offer{Header: s.Header.Bytes()})
-	for err == nil {
+	if len(s.Body) > 0 {
+		err = conn.Send(&wire.Offer{Round: s.Header.Round})
+	} else {
+		err = send(conn, s)
+	}
+	receipts := map[int]bool{}
+	for err == nil && len(receipts) < federation.Quorum {
 		var message wire.Message
-		switch message, err = conn.Receive(wire.MaxControlMessage); message := message.(type) {
-		case *wire.OfferReply:
+		switch message, err = conn.Receive(wire.MaxStatus); message := message.(type) {
+		case *wire.UploadReply:
 			if message.Reply == wire.Send {
-				err = sendBody(conn, s)
+				err = send(conn, s)
 			} else if message.Reply != wire.Admitted {
 				err = errRefused
 			}
 		case *wire.Receipt:
-			r, err := receipt.Parse(message.Bytes)
-			if err == nil {
-				member := receipt.SubmissionID{Client: s.Header.Client, Header: s.Header.Hash()}
-				_, err = r.Verify(a.run.Federation, s.Header.Round, member)
+			if s.Expected == nil {
+				return nil // the submission is stolen, so only its owner could check them
 			}
-			return err
+			for i, receipt := range message.MACs {
+				if right, _ := s.Expected.Check(i+1, receipt); right {
+					receipts[i] = true
+				}
+			}
 		}
 	}
 	return err
 }
 
-func sendBody(conn wire.Conn, s *submission.Submission) (err error) {
-	if len(s.Body) > 0 {
+func send(conn wire.Conn, s *submission.Submission) error {
+	err := conn.Send(wire.NewUpload(s))
+	if err == nil && len(s.Body) > 0 {
 		err = conn.Send(&wire.Body{Bytes: s.Body})
-	}
-	if err == nil {
-		err = conn.Send(&wire.Packets{Sealed: s.Packets[:]})
 	}
 	return err
 }

@@ -67,7 +67,7 @@ func (f factored) jam(choose func(cells int) int) *submission.Draft {
 	return f.tagged(f.newDraft(), table.Standard.Tag(cells)|gf.Element(f.IndexInGroup)<<firstSpareBit)
 }
 
-// split signs two headers over the same seeds. The victims can open only their packets of the
+// split makes two headers over the same dealing and seeds. The victims can open only their packets of the
 // second header, and the other servers only their packets of the first.
 func (f factored) split(victims []int) (both []*submission.Submission) {
 	seeds := f.newDraft()

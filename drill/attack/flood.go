@@ -30,12 +30,18 @@ func (a *attacker) flood(ctx context.Context, target int, s *submission.Submissi
 	const handshake = 4 << 10 // more than TLS and the rest of the header take
 	midway := handshake + len(s.Header.Claim) + (len(s.Body)+submission.Servers*submission.PacketSize)/2
 	for server := 1; server <= federation.Size; server++ {
-		abuse.Go(func() { a.submit(ctx, nil, server, &huge) })
+		abuse.Go(func() {
+			if len(s.Body) > 0 {
+				a.submit(ctx, nil, server, &huge)
+			} else if conn, err := a.connect(ctx, nil, server, a.key); err == nil {
+				conn.Send(&wire.Body{Bytes: huge.Body})
+			}
+		})
 		abuse.Go(func() { a.submit(ctx, stopAfter(midway, true), server, s) })
 		abuse.Go(func() { a.submit(ctx, stopAfter(midway, false), server, s) })
 		abuse.Go(func() {
 			if conn, err := a.connect(ctx, nil, server, a.key); err == nil {
-				conn.Send(&wire.Offer{Header: huge.Body})
+				conn.Send(&wire.Upload{Round: s.Header.Round, Claim: huge.Body[1:]})
 			}
 		})
 	}

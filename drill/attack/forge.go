@@ -19,7 +19,7 @@ type tableForger interface {
 	jam(choose func(cells int) int) *submission.Draft
 	// split returns submissions that give the victims another table than the rest.
 	split(victims []int) []*submission.Submission
-	// rebind makes a replayed claim fit a header that now names this client and round.
+	// rebind makes a claim fit a header that has changed.
 	rebind(*submission.Draft)
 }
 
@@ -50,6 +50,12 @@ func (f *roundAttack) make() []*submission.Submission {
 		return []*submission.Submission{f.replay(tables)}
 	case "bad-shares":
 		return []*submission.Submission{f.badShares()}
+	case "bad-macs":
+		return []*submission.Submission{f.badMACs()}
+	case "bad-dealing":
+		return []*submission.Submission{f.badDealing(tables)}
+	case "two-dealings":
+		return f.twoDealings()
 	case "collide":
 		d = tables.jam(f.groupRand.IntN)
 	case "blanket":
@@ -68,15 +74,15 @@ func (f *roundAttack) badShares() *submission.Submission {
 	d := f.honest(f.post())
 	s := f.finish(d)
 	for _, server := range f.victims() {
-		other, pairs := *d, submission.PairsOf(server)
-		other.Roots[pairs[f.groupRand.IntN(len(pairs))]][0] ^= 1
-		s.Packets[server-1] = other.Packet(server, f.terms.SealingKeys[server-1])
+		roots := d.Roots.Of(server)
+		roots[f.groupRand.IntN(len(roots))][0] ^= 1
+		s.Packets[server-1] = roots.Seal(d.Header.Dealing, server, f.terms.SealingKeys[server-1])
 	}
 	return s
 }
 
 // replay returns the attacker's own old submission or an honest client's latest. It is either
-// unchanged, or signed anew as the attacker's for this round.
+// unchanged, or comes with its dealing's ends and packets, signed anew as the attacker's for this round.
 func (f *roundAttack) replay(tables tableForger) *submission.Submission {
 	old := f.intercepted()
 	if old == nil || f.round%2 == 0 {
@@ -90,9 +96,19 @@ func (f *roundAttack) replay(tables tableForger) *submission.Submission {
 	}
 	header := *old.Header
 	header.Round, header.Client = f.round, f.number
+	dealt := old
+	if old.Dealing == nil && f.stolen != nil {
+		dealt = f.stolen
+	}
+	anew := &submission.Submission{Header: &header, MACs: old.MACs, Body: old.Body, Packets: dealt.Packets}
+	if dealt.Dealing != nil {
+		anew.Dealing = f.newDraft().Dealing
+		anew.Dealing.Ends = dealt.Dealing.Ends
+		anew.Dealing.Sign(f.key)
+		header.Dealing = anew.Dealing.Hash()
+	}
 	tables.rebind(&submission.Draft{Header: &header, Body: old.Body})
-	header.Sign(f.key)
-	return &submission.Submission{Header: &header, Body: old.Body, Packets: old.Packets}
+	return anew
 }
 
 // victims picks servers to cheat: mostly one or two, so that enough are left to admit the
@@ -113,15 +129,20 @@ func (f *roundAttack) post() record.Post {
 	return record.Post{Text: text, Nonce: uint64(rand.Uint32())}
 }
 
-// newDraft returns a draft with nothing in it but fresh seeds.
+func (f *roundAttack) life() int { return submission.Life(f.run.Federation.Period) }
+
+// newDraft returns a draft with nothing in it but a fresh dealing and its seeds.
 func (f *roundAttack) newDraft() *submission.Draft {
-	return submission.NewDraft(f.run.Federation.ID(), f.round, f.number)
+	d := submission.NewDraft(f.run.Federation.ID(), f.round, f.number)
+	d.Deal(f.key, f.life())
+	return d
 }
 
 // honest returns the draft that the real client would make of a post.
-func (f *roundAttack) honest(post record.Post) *submission.Draft {
-	d, padded := f.newDraft(), record.Pad(post)
-	encoder.For(f.run.Federation, f.round, f.terms).Fill(d, &padded)
+func (f *roundAttack) honest(post record.Post) *submission.Draft { return f.fill(f.newDraft(), post) }
+
+func (f *roundAttack) fill(d *submission.Draft, post record.Post) *submission.Draft {
+	encoder.For(f.run.Federation, f.round, f.terms).Fill(d, new(record.Pad(post)))
 	return d
 }
 
@@ -129,6 +150,5 @@ func (f *roundAttack) honest(post record.Post) *submission.Draft {
 func (f *roundAttack) empty() *submission.Submission { return f.finish(f.honest(record.Post{})) }
 
 func (f *roundAttack) finish(d *submission.Draft) *submission.Submission {
-	d.Header.Sign(f.key)
 	return d.Seal(f.terms.SealingKeys)
 }

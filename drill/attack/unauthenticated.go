@@ -104,8 +104,8 @@ func onTLS(port string, dial func(context.Context) (net.Conn, error), protocol s
 	add("endless handshake message", func(conn net.Conn) { endlessHandshakeMessage(conn, config) })
 	for _, size := range []int{16_000, 4_000} {
 		add(fmt.Sprintf("announces %d bytes", size), func(conn net.Conn) {
-			const offer = 6 // the first byte of a wire.Offer
-			tls.Client(conn, config).Write(binary.BigEndian.AppendUint32([]byte{offer}, uint32(size)))
+			const enrol = 2 // the first byte of a wire.Enrol
+			tls.Client(conn, config).Write(binary.BigEndian.AppendUint32([]byte{enrol}, uint32(size)))
 			conn.Write(binary.BigEndian.AppendUint16([]byte{23, 3, 3}, uint16(size))) // a record's header
 		})
 	}

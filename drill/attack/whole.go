@@ -55,7 +55,7 @@ func (f whole) malformed() *submission.Draft {
 		}
 	}
 	d.Commit()
-	return f.signClaim(d)
+	return f.finishClaim(d)
 }
 
 func (f whole) jam(choose func(cells int) int) *submission.Draft {
@@ -65,10 +65,10 @@ func (f whole) jam(choose func(cells int) int) *submission.Draft {
 	}
 	d := f.draft(e)
 	d.Commit()
-	return f.signClaim(d)
+	return f.finishClaim(d)
 }
 
-// split signs a header that gives the victims fragments of another ciphertext.
+// split makes a header that gives the victims fragments of another ciphertext.
 func (f whole) split(victims []int) []*submission.Submission {
 	d, other := f.draft(f.newItem()), f.noise()
 	d.Commit()
@@ -77,18 +77,18 @@ func (f whole) split(victims []int) []*submission.Submission {
 		share.Fragment(fragment, other, server)
 		d.Declaration.FragmentHashes[server-1] = upload.HashFragment(d.Header, server, fragment)
 	}
-	return []*submission.Submission{f.finish(f.signClaim(d))}
+	return []*submission.Submission{f.finish(f.finishClaim(d))}
 }
 
 func (f whole) rebind(stolen *submission.Draft) {
 	d := &upload.Draft{Draft: stolen, Scheme: f.scheme, Ciphertext: field.Elements(stolen.Body)}
 	d.Declaration, _ = upload.ParseDeclaration(stolen.Header.Claim) // the stolen claim was honest, so it parses
-	f.signClaim(d)
+	f.finishClaim(d)
 }
 
-// signClaim finishes a draft's claim, whose sketches depend on everything else in the header.
-func (f whole) signClaim(d *upload.Draft) *submission.Draft {
-	d.Sign(f.key)
+// finishClaim finishes a draft's claim, whose sketches depend on everything else in the header.
+func (f whole) finishClaim(d *upload.Draft) *submission.Draft {
+	d.Finish()
 	return d.Draft
 }
 
@@ -106,6 +106,7 @@ func (f whole) noise() field.Vector {
 
 func (f whole) draft(e table.Item) *upload.Draft {
 	d := f.scheme.NewDraft(f.number)
+	d.Deal(f.key, f.life())
 	d.Claim(e)
 	d.Encrypt(e)
 	return d

@@ -3,7 +3,7 @@
 
     blackbox.py LANTERNWALL DIR
 
-It forms a federation as docs/operators.md says, joins clients as docs/sources.md says, and posts all the
+It forms a federation as docs/operators/setup.md says, joins clients as docs/sources.md says, and posts all the
 time while it kills, pauses and wipes servers and clients. What every `post` and `read` printed is kept in
 DIR/record.jsonl, and held against what those guides promise. Every other client is the small program,
 which must be beside the full one.

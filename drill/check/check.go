@@ -60,10 +60,12 @@ var rules = []rule{
 	{Progress, "no_thin_round", (*checker).noThinRound},
 	{Progress, "nobody_shut_out", (*checker).nobodyShutOut},
 	{Progress, "no_starvation", (*checker).noStarvation},
+	{Progress, "visits_admitted", (*checker).visitsAdmitted},
 	{Progress, "stalls", (*checker).stalls},
 	{Progress, "no_crash", (*checker).noCrash},
 
 	{Anonymity, "crowd", (*checker).crowd},
+	{Anonymity, "true_crowd", (*checker).trueCrowd},
 	{Anonymity, "sorted_posts", (*checker).sortedPosts},
 	{Anonymity, "patient_retry", (*checker).patientRetry},
 	{Anonymity, "one_a_round", (*checker).oneARound},
@@ -91,7 +93,7 @@ type checker struct {
 	measurements []history.Measurement
 
 	factored  bool
-	absences  map[int][]workload.Absence // by client, as the workload's churn plans them
+	absences  workload.Absences
 	runRounds []history.Event            // the rounds from period 1 to the end
 	posts     []*history.PostEvents      // those that were handed over exactly once, in order
 	attacks   map[uint64][]history.Event // by round
@@ -105,7 +107,7 @@ type checker struct {
 // History returns one sentence for each way in which a history, given in order of
 // time, breaks a promise. Each has the form "promise: what happened (rule)".
 //
-// Without the run's measurements, fresh_answers, no_starvation, no_crash and the rules of [Naming]
+// Without the run's measurements, fresh_answers, no_starvation, no_crash, true_crowd and the rules of [Naming]
 // find nothing, and nobody_shut_out can only estimate how many clients dropped out.
 func History(w *workload.Workload, events []history.Event, measurements []history.Measurement) []string {
 	index := history.NewIndex(events)

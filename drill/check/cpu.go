@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/workload"
 )
@@ -40,4 +42,24 @@ func overloads(w *workload.Workload, x *history.Index) (spans []history.FaultSpa
 		}
 	}
 	return spans
+}
+
+// lateSwarm is how late, in seconds, a swarm must wake to show that it was short of a processor.
+const lateSwarm = 0.1
+
+// starvedOut returns how many clients sent a round nothing, while their own process was short of a processor.
+// No server can tell them from clients that have left. The time counts from the round before, in which they ask
+// about a round that they missed.
+func (c *checker) starvedOut(r history.Event) (clients int) {
+	from, to := c.windowStart(r)-c.w.PeriodS, deadline(r)
+	squeezed := len(c.ofKind(clientsSqueezed).Faulty(from, to)) > 0
+	for _, m := range c.measurements {
+		wasLate := func(s history.Measurement) bool {
+			return s.Part == m.Part && s.Swarm != nil && s.Swarm.Late >= lateSwarm && from < s.T && s.T-s.Swarm.Late < to
+		}
+		if m.Uploads != nil && m.Uploads.Round == r.Round && (squeezed || slices.ContainsFunc(c.measurements, wasLate)) {
+			clients += len(m.Uploads.Unsent)
+		}
+	}
+	return clients
 }

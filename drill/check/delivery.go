@@ -72,7 +72,7 @@ func (c *checker) noEarlyWord() {
 }
 
 // wellFormed are the attacks whose one post is as good as an honest client's, if tables are factored.
-var wellFormed = []string{"bad-shares", "cancel", "collide", "blanket", "spam"}
+var wellFormed = []string{"bad-shares", "bad-macs", "bad-dealing", "cancel", "collide", "blanket", "spam"}
 
 // noJam: nobody chooses cells in a factored table, so a published round has every post that
 // it admitted, even those of colluders who tried to jam each other.

@@ -30,6 +30,24 @@ func (c *checker) allWasPlayed() {
 	}
 	c.faultsWerePlayed()
 	c.attacksWerePlayed()
+	c.frontsWerePlayed()
+}
+
+// frontsWerePlayed demands, of each server that was measured, the figures of its fronts.
+func (c *checker) frontsWerePlayed() {
+	measured := map[[2]int]bool{}
+	for _, m := range c.measurements {
+		if m.Server != nil {
+			measured[[2]int{m.Server.Number, m.Server.Front}] = true
+		}
+	}
+	for server := 1; server <= 7; server++ {
+		for front := 1; front <= c.w.FrontsPerServer(); front++ {
+			if measured[[2]int{server, 0}] && !measured[[2]int{server, front}] {
+				c.fail("front %d of server %d was not measured", front, server)
+			}
+		}
+	}
 }
 
 // faultsWerePlayed matches each planned fault with a recorded one. A fault that is

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lanternwall/lanternwall/drill/history"
-	"github.com/lanternwall/lanternwall/drill/workload"
 )
 
 // usualPeriod is the shortest period, in seconds, that gives a client time to try three servers.
@@ -77,8 +76,8 @@ func binomial(n int, p, deviations float64) float64 {
 
 // thinnedByWorkload reports whether dropouts and churn can explain a round with too few participants.
 func (c *checker) thinnedByWorkload(r history.Event) bool {
-	nearMinimum := c.present(4) < 1 && 0.9*c.present(4)*float64(c.w.Clients) < float64(c.w.MinCrowd)
-	fewest := binomial(c.w.Clients, c.present(3), -4)
+	nearMinimum := (c.present(4) < 1 || c.arrived(r) < c.w.Clients) && 0.9*c.present(4)*float64(c.arrived(r)) < float64(c.w.MinCrowd)
+	fewest := binomial(c.arrived(r), c.present(3), -4)
 	return nearMinimum && fewest <= float64(r.Participants) && r.Participants < c.w.MinCrowd
 }
 
@@ -94,8 +93,8 @@ func (c *checker) wholeRounds() []history.Event {
 // This is a rule of its own so that it stays in force where a known bug breaks that one.
 func (c *checker) noThinRound() {
 	for _, r := range c.wholeRounds() {
-		few := float64(r.Participants) < 0.75*c.present(4)*float64(c.w.Clients)
-		if few || c.expected(r)-r.Participants > c.w.Clients/4 {
+		few := float64(r.Participants) < 0.75*c.present(4)*float64(c.arrived(r))
+		if few || c.expected(r)-r.Participants > c.arrived(r)/4 {
 			c.fail("round %d was published with only %d participants", r.Round, r.Participants)
 		}
 	}
@@ -106,35 +105,18 @@ func (c *checker) noThinRound() {
 func (c *checker) nobodyShutOut() {
 	for _, r := range c.wholeRounds() {
 		uploads, _ := c.uploads(r.Round)
-		if n := c.expected(r) - r.Participants; n > 0 {
+		starved := c.starvedOut(r)
+		if n := c.expected(r) - starved - r.Participants; n > 0 {
 			c.fail("round %d was published without %d clients that kept trying", r.Round, n)
-		} else if n := len(uploads.Missed); n > 0 && c.faultless(r) && !c.excused(c.windowStart(r), r.T) {
+		} else if n := len(uploads.Missed) - starved; n > 0 && c.faultless(r) && !c.excused(c.windowStart(r), r.T) {
 			c.fail("round %d gave no receipt to %d clients that kept trying, with no server faulty", r.Round, n)
 		}
 	}
 }
 
-// stopped returns how many clients the workload's churn stops during a round's window.
-func (c *checker) stopped(r history.Event) (n int) {
-	for _, absences := range c.absences {
-		if slices.ContainsFunc(absences, func(a workload.Absence) bool {
-			return c.Start.T+a.From.Seconds() <= r.Closed && c.windowStart(r) < c.Start.T+a.To.Seconds()
-		}) {
-			n++
-		}
-	}
-	return n
-}
-
-// expected returns how many clients, at least, kept trying to take part in a round.
-// It is exact if the dropouts were measured and the workload has no churn.
+// expected returns how many clients, at least, kept trying to take part in a round, attackers included.
 func (c *checker) expected(r history.Event) int {
-	uploads, measured := c.uploads(r.Round)
-	if !measured {
-		uploads.Dropped = int(math.Ceil(binomial(c.w.Clients, c.w.Dropout, 5)))
-	}
-	n := c.w.Clients - uploads.Dropped - c.stopped(r)
-
+	n := c.keptTrying(r)
 	for _, a := range c.w.Attacks {
 		// Until it attacks, an attacker is honest. But it tries only three times, so an outage can stop it.
 		if !c.attacking(a, r) && c.withinFaultLimit(r) {
@@ -150,17 +132,8 @@ func (c *checker) expected(r history.Event) int {
 	return n + len(admitted)
 }
 
-// uploads adds up which clients dropped out of a round or missed it, and reports
-// whether the swarms measured any round at all.
 func (c *checker) uploads(round uint64) (sum history.Uploads, measured bool) {
-	for _, m := range c.measurements {
-		measured = measured || m.Uploads != nil
-		if m.Uploads != nil && m.Uploads.Round == round {
-			sum.Dropped += m.Uploads.Dropped
-			sum.Missed = append(sum.Missed, m.Uploads.Missed...)
-		}
-	}
-	return sum, measured
+	return history.SumUploads(c.measurements, round)
 }
 
 // noStarvation: a client that keeps trying gets a receipt within four rounds, whatever two
@@ -221,7 +194,9 @@ var restarting = []string{"kill", "wipe", "rollback", "power", "upgrade"}
 // noCrash: no server ends by itself. A running server outlives a full disk, but none can start on one.
 func (c *checker) noCrash() {
 	for _, m := range c.measurements {
-		if m.Exit != nil && !c.startedOnFullDisk(m.Exit.Server, m.T) {
+		if m.Exit != nil && m.Exit.Front > 0 {
+			c.fail("front %d of server %d ended by itself (%s)", m.Exit.Front, m.Exit.Server, m.Exit.How)
+		} else if m.Exit != nil && !c.startedOnFullDisk(m.Exit.Server, m.T) {
 			c.fail("server %d ended by itself (%s)", m.Exit.Server, m.Exit.How)
 		}
 	}

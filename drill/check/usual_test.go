@@ -114,6 +114,38 @@ func churn(s *scenario) { s.w.Churn = 0.3 }
 
 func dropouts(n int) mutation { return func(s *scenario) { s.w.Dropout = 0.1; s.dropouts(3, n) } }
 
+// counted has the swarms' figures for round 3.
+func counted(u history.Uploads) mutation {
+	u.Round = 3
+	return func(s *scenario) { s.measurements = append(s.measurements, history.Measurement{Uploads: &u}) }
+}
+
+// starved has one client miss round 3, and a swarm wake late at a time.
+func starved(sent bool, swarm string, at, late float64) mutation {
+	u := history.Uploads{Missed: []int{1}}
+	if !sent {
+		u.Unsent, u.Silent = u.Missed, 1
+	}
+	return both(thin, counted(u), func(s *scenario) {
+		s.measurements = append(s.measurements, history.Measurement{T: at, Part: swarm, Swarm: &history.SwarmSample{Late: late}})
+	})
+}
+
+// visit adds one of 12 s that gets no receipts, and ends so long into round 3.
+func visit(until float64) mutation {
+	return func(s *scenario) {
+		s.w.Visits.ForS = 12
+		s.add(history.Event{Event: history.Visit, T: 48 + until, Until: 60 + until, Client: 4, Round: 3})
+	}
+}
+
+// arriving has half of the clients in round 2. The others are started while round 3 fills, and have no part in it.
+func arriving(s *scenario) {
+	s.w.Present = []float64{0.5, 1}
+	s.participants(2, 5)
+	s.participants(3, 5)
+}
+
 var usualViolationCases = []violationCase{
 	{"in_order", "was next", round(3, atServer(6, remove))},
 	{"in_order", "closed before", round(3, func(e *history.Event) { e.Closed = 59 })},
@@ -149,9 +181,19 @@ var usualViolationCases = []violationCase{
 	{"nobody_shut_out", "without 1", // a liar, but never three faulty at once
 		both(thin, fault("lie", 35, never, 7), fault("kill", 61, 62, 1), fault("kill", 80, never, 2))},
 	{"nobody_shut_out", "without 1", spammers(1)},
+	{"nobody_shut_out", "without 1", starved(true, "", 80, 2)},
+	{"nobody_shut_out", "without 1", starved(false, "another", 80, 2)},
+	{"nobody_shut_out", "without 1", starved(false, "", 80, 0.01)},
+	{"nobody_shut_out", "without 1", starved(false, "", 20, 2)},
+	{"nobody_shut_out", "without 1", starved(false, "", 100, 2)},
 	{"nobody_shut_out", "without 1", both(churn, func(s *scenario) { s.participants(3, 9-len(s.w.Absences())) })},
 	{"nobody_shut_out", "without 1", both(thin, dropouts(0))},
 	{"nobody_shut_out", "without 1", both(lateAttacker, round(3, participants(10)))},
+	{"nobody_shut_out", "without 1", both(churn, thin, counted(history.Uploads{}))}, // those that stopped had their receipts
+	{"nobody_shut_out", "without 1", both(arriving, round(4, participants(9)))},
+	{"no_thin_round", "only 3", both(arriving, round(3, participants(3)))},
+	{"visits_admitted", "second 15 to 27", visit(27)},
+	{"true_crowd", "only 9 clients", counted(history.Uploads{Away: 2, Silent: 2})},
 	{"stalls", "round 4 closed and came out", fault("kill", 100, never, 1, 2, 3)},
 
 	{"crowd", "only 4", round(3, participants(4))},
@@ -166,6 +208,8 @@ var usualViolationCases = []violationCase{
 	{"stays_out", "11 participants", round(4, participants(11))},
 	{"spares_the_honest", "client 5", round(3, func(e *history.Event) { e.Excluded = []uint32{5} })},
 
+	{"no_crash", "front 2 of server 1", func(s *scenario) { s.exit(1, 40); s.measurements[0].Exit.Front = 2 }},
+	{"all_was_played", "front 1 of server 3", func(s *scenario) { s.w.Fronts = 1; s.name(40, 0, 3) }},
 	{"all_was_played", "attack garbage", edit(history.Attack, 2, remove)},
 }
 
@@ -178,6 +222,10 @@ func TestValidHistoriesAtTheUsualPeriod(t *testing.T) {
 		"thinned by a liar who is needed":     both(thin, fault("censor", 35, never, 7), fault("kill", 70, never, 1, 2)),
 		"a measured dropout":                  both(thin, dropouts(1)),
 		"a dropout, not measured":             both(thin, func(s *scenario) { s.w.Dropout = 0.1 }),
+		"a client that was away":              both(thin, counted(history.Uploads{Away: 1, Silent: 1})),
+		"a starved client that sent nothing":  starved(false, "", 80, 2),
+		"a crowd that arrives":                arriving,
+		"a visit that ends early":             visit(25),
 		"churn":                               both(thin, churn),
 		"an attacker that is honest at first": lateAttacker,
 		"and gives up in an outage":           both(lateAttacker, round(3, participants(10)), fault("kill", 65, 70, 1, 2, 3)),

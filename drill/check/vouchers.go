@@ -37,6 +37,6 @@ func (c *checker) lackedFiveVouchers(r history.Event) bool {
 // crowdFell reports whether a round was aborted, before its audit, for a crowd far below the usual one.
 // No workload has such a crowd, so only an outage excuses that.
 func (c *checker) crowdFell(r history.Event) bool {
-	all := c.w.TotalClients()
+	all := c.w.TotalClients() - c.w.Clients + c.arrived(r)
 	return r.Why == history.TooFew && c.w.MinCrowd <= r.Participants && r.Participants < all-all/4
 }

@@ -17,6 +17,7 @@ const (
 	Retry     = "retry"
 	Round     = "round"
 	Attack    = "attack"
+	Visit     = "visit"
 	Fault     = "fault"
 	CPU       = "cpu"
 	End       = "end"
@@ -64,7 +65,8 @@ type Event struct {
 
 	Kind     string   `json:"kind"`
 	Texts    []string `json:"texts"`
-	Admitted bool     `json:"admitted"` // the attacker got five receipts
+	Admitted bool     `json:"admitted"` // the attacker or visitor got five receipts
+	Until    float64  `json:"until"`    // when the visitor was stopped
 	State    string   `json:"state"`
 
 	// The limits of a CPU event, or zero for none. In JSON they are "servers" and "clients".
@@ -112,6 +114,8 @@ func (e Event) MarshalJSON() ([]byte, error) {
 	case Attack:
 		fields = append(fields, "client", e.Client, "round", e.Round, "kind", e.Kind, "admitted", e.Admitted,
 			"texts", list(e.Texts))
+	case Visit:
+		fields = append(fields, "client", e.Client, "until", e.Until, "round", e.Round, "admitted", e.Admitted)
 	case Fault:
 		fields = append(fields, "servers", list(e.Servers), "kind", e.Kind, "state", e.State)
 	case CPU:
@@ -172,10 +176,11 @@ type Machine struct {
 	SHA256GB float64 `json:"sha256_gb_s"` // on one core
 }
 
-// ServerSample is a sample of a server. Its costs are those since the last sample.
+// ServerSample is a sample of a server, or of one of its fronts. Its costs are those since the last sample.
 type ServerSample struct {
 	Number    int     `json:"number"`
-	Seconds   float64 `json:"seconds"` // since the last sample
+	Front     int     `json:"front,omitempty"` // from 1; 0 is the server's own process
+	Seconds   float64 `json:"seconds"`         // since the last sample
 	CPU       float64 `json:"cpu_s"`
 	AuditCPU  float64 `json:"audit_cpu_s"`
 	In        float64 `json:"in_bytes"`
@@ -200,9 +205,10 @@ type Accusation struct {
 	About  string `json:"about"`
 }
 
-// Exit records that a server ended without having been told to.
+// Exit records that a server, or one of its fronts, ended without having been told to.
 type Exit struct {
 	Server int    `json:"server"`
+	Front  int    `json:"front,omitempty"`
 	How    string `json:"how"`
 }
 
@@ -212,16 +218,42 @@ type SwarmSample struct {
 	Late    float64 `json:"late_s"`  // how late this sample was, for want of a core
 	Running int     `json:"running"` // honest clients
 	CPU     float64 `json:"cpu_s"`
+	RSS     float64 `json:"rss_bytes"`
 	Up      float64 `json:"up_bytes"`
 	Down    float64 `json:"down_bytes"`
 }
 
-// Uploads sums up a swarm's honest submissions to one round.
+// Uploads sums up what a swarm's honest clients had to do with one round. Each client that got no receipts
+// is in one of Dropped, Away and Missed.
 type Uploads struct {
-	Round     uint64 `json:"round"`
-	Complete  int    `json:"whole"` // uploads sent to the last byte, repeats included
-	Dropped   int    `json:"dropped"`
-	Bytes     int64  `json:"bytes"`      // of the complete uploads, above TCP
-	Missed    []int  `json:"missed"`     // indexes of clients that should have got a receipt, and got none
-	ReceiptMS []int  `json:"receipt_ms"` // for each client, from its first upload's last byte to five receipts
+	Round    uint64 `json:"round"`
+	Complete int    `json:"whole"`   // uploads sent to the last byte, repeats included
+	Bytes    int64  `json:"bytes"`   // of the complete uploads, above TCP
+	Dropped  int    `json:"dropped"` // clients whose upload the drill cut
+	Away     int    `json:"away"`    // clients that did not run all through the round's window
+	Missed   []int  `json:"missed"`  // indexes of clients that should have got a receipt, and got none
+	Unsent   []int  `json:"unsent"`  // those of Missed that had sent no upload by the deadline
+	Silent   int    `json:"silent"`  // clients that sent no complete upload, for whatever reason
+	// Waits counts the clients by the milliseconds, in whole tens, from their first upload's last byte to five receipts.
+	Waits map[int]int `json:"waits_ms"`
+}
+
+// SumUploads adds up what the swarms measured of a round, and reports whether they measured any round at all.
+func SumUploads(measurements []Measurement, round uint64) (sum Uploads, measured bool) {
+	sum = Uploads{Round: round, Waits: map[int]int{}}
+	for _, m := range measurements {
+		measured = measured || m.Uploads != nil
+		if u := m.Uploads; u != nil && u.Round == round {
+			sum.Complete += u.Complete
+			sum.Bytes += u.Bytes
+			sum.Dropped += u.Dropped
+			sum.Away += u.Away
+			sum.Silent += u.Silent
+			sum.Missed, sum.Unsent = append(sum.Missed, u.Missed...), append(sum.Unsent, u.Unsent...)
+			for ms, clients := range u.Waits {
+				sum.Waits[ms] += clients
+			}
+		}
+	}
+	return sum, measured
 }

@@ -12,6 +12,7 @@ type Index struct {
 	Readers    map[int][]Event     // by server, in the order seen
 	Posts      map[int]*PostEvents // by number
 	Attacks    []Event
+	Visits     []Event
 	Faults     []FaultSpan
 
 	byNumber map[uint64]Event
@@ -49,6 +50,8 @@ func NewIndex(events []Event) *Index {
 			x.addPostEvent(e)
 		case Attack:
 			x.Attacks = append(x.Attacks, e)
+		case Visit:
+			x.Visits = append(x.Visits, e)
 		case Fault:
 			for _, server := range e.Servers {
 				x.addFault(server, e)

@@ -1,6 +1,6 @@
-// Package keeper supervises one server of a drill. The keeper runs the server as a real process,
-// and restarts it as a service manager would. It also inflicts the workload's faults from outside,
-// and measures the server's costs.
+// Package keeper supervises one server of a drill, and its fronts. The keeper runs them as real processes,
+// and restarts them as a service manager would. It also inflicts the workload's faults from outside,
+// and measures their costs. A server has a keeper on each of its machines.
 package keeper
 
 import (
@@ -34,51 +34,50 @@ const restartAfter = time.Second
 type keeper struct {
 	*run.Run
 	number   int
+	host     string
 	recorder *history.Recorder
-	process  localnet.Process
+	children []*child
+	server   *child           // the first of them, or nil on a machine that has only fronts
 	newcomer localnet.Process // the server's replacement, if the workload has one
 
-	stopMu sync.Mutex // so that the quota never resumes a server that a fault has paused
-	paused bool       // guarded by stopMu
+	stopMu sync.Mutex // so that the quota never resumes a child that a fault has paused
 
 	clients, peers relay.Gate
-	active         []string  // the kind of each active fault, so a kind may repeat
-	started        bool      // the server was started, and the keeper has not killed it
-	restartAt      time.Time // the earliest time for a restart
+	active         []string // the kind of each active fault, so a kind may repeat
 }
 
-// Run keeps server n, from the given lanternwall-drill program, until ctx ends or the
-// run is well over. The server's output is appended to the file log.
-func Run(ctx context.Context, r *run.Run, n int, program, log string, recorder *history.Recorder) error {
+// Run keeps what server n has on one machine, until ctx ends or the run is well over. An empty host means the
+// server's own. The processes run the given lanternwall-drill program, and their output goes to files in logs.
+func Run(ctx context.Context, r *run.Run, n int, host, program, logs string, recorder *history.Recorder) error {
 	if n < 1 || n > 7 {
 		return fmt.Errorf("there is no server %d: they are numbered 1 to 7", n)
 	}
-	k := &keeper{Run: r, number: n, recorder: recorder}
-	k.process.Path, k.process.Log = program, log
-	k.process.Args = []string{"server", "--home", r.Home(n)}
-	if len(r.Workload.FaultsOf(n, inProcessKinds...)) > 0 {
-		k.process.Args = []string{"bent", "--run", r.Dir, "--server", strconv.Itoa(n)}
-	} else if len(r.Builds) > 0 {
-		k.process.Path = r.Builds[0]
+	k := &keeper{Run: r, number: n, host: cmp.Or(host, r.Addresses.Hosts[n-1]), recorder: recorder}
+	if k.addChildren(program, logs); len(k.children) == 0 {
+		return fmt.Errorf("server %d has nothing on the machine %q: spell it as it was given to prepare", n, host)
 	}
-	recorder.Measure(history.Measurement{Machine: measureMachine()})
 
 	ctx, cancel := context.WithCancel(ctx)
 	var sampling sync.WaitGroup
 	defer sampling.Wait()
 	defer cancel()
-	defer k.process.Kill() // the server may be paused, and has nothing to save
 	defer k.newcomer.Kill()
-	sampling.Go(func() { k.sample(ctx) })
-	if err := cmp.Or(k.startRelays(ctx), k.startNewcomer()); err != nil {
-		return err
+	for _, c := range k.children {
+		defer c.Kill() // it may be paused, and has nothing to save
+		sampling.Go(func() { k.sample(ctx, c) })
 	}
 	timeline := r.Timeline(ctx)
-	sampling.Go(func() { quota.Enforce(ctx, r, timeline, &k.process, workload.CPU.OfServers, k.starve) })
-	for _, replacement := range r.Workload.Replacements {
-		go k.vote(ctx, timeline, replacement)
+	sampling.Go(func() { quota.Enforce(ctx, r, timeline, k.processes(), workload.CPU.OfServers, k.starve) })
+	if k.server != nil {
+		recorder.Measure(history.Measurement{Machine: measureMachine()})
+		if err := cmp.Or(k.startRelays(ctx), k.startNewcomer()); err != nil {
+			return err
+		}
+		for _, replacement := range r.Workload.Replacements {
+			go k.vote(ctx, timeline, replacement)
+		}
+		sampling.Go(func() { k.giveWord(ctx, timeline) })
 	}
-	sampling.Go(func() { k.giveWord(ctx, timeline) })
 	return k.keep(ctx, timeline)
 }
 
@@ -133,71 +132,96 @@ func (k *keeper) keep(ctx context.Context, timeline *run.Timeline) error {
 			for ; err == nil && len(schedule) > 0 && !now.Before(schedule[0].at); schedule = schedule[1:] {
 				err = schedule[0].do()
 			}
-			err = cmp.Or(err, k.supervise())
+			err = cmp.Or(err, k.supervise(started != nil))
 		}
 	}
 	return err
 }
 
-// supervise notices a server that has ended by itself, and restarts it.
-func (k *keeper) supervise() error {
-	if k.started && !k.process.Running() {
-		how := cmp.Or(k.process.Wait(), errors.New("exit status 0"))
-		k.recorder.Measure(history.Measurement{Exit: &history.Exit{Server: k.number, How: how.Error()}})
-		k.started, k.restartAt = false, time.Now().Add(restartAfter)
+// supervise notices a child that has ended by itself, and restarts it. In the warm-up that ends the run at once.
+func (k *keeper) supervise(warmingUp bool) error {
+	due := false
+	for _, c := range k.children {
+		if c.started && !c.Running() {
+			k.recordExit(c, cmp.Or(c.Wait(), errors.New("exit status 0")))
+			if warmingUp {
+				return fmt.Errorf("a process has ended before the run began: see %s", c.Log)
+			}
+			c.started, c.restartAt = false, time.Now().Add(restartAfter)
+		}
+		due = due || !c.started && !k.isDown(c) && time.Now().After(c.restartAt)
 	}
-	if !k.started && !k.isDown() && time.Now().After(k.restartAt) {
+	if due {
 		return k.applyFaults()
 	}
 	return nil
+}
+
+func (k *keeper) recordExit(c *child, how error) {
+	k.recorder.Measure(history.Measurement{Exit: &history.Exit{Server: k.number, Front: c.front, How: how.Error()}})
 }
 
 func (k *keeper) hasFault(kinds ...string) bool {
 	return slices.ContainsFunc(k.active, func(kind string) bool { return slices.Contains(kinds, kind) })
 }
 
-func (k *keeper) isDown() bool { return k.hasFault("kill", "wipe", "rollback", "upgrade") }
-
-// applyFaults brings the server and its surroundings into the state that the active
+// applyFaults brings the children and their surroundings into the state that the active
 // faults call for. Working from that set lets faults overlap in any way.
 func (k *keeper) applyFaults() error {
 	k.clients.Set(k.hasFault("cut"))
 	k.peers.Set(k.hasFault("cut", "cut-peers"))
-	if k.isDown() {
-		k.started = false
-		k.process.Kill()
-		return nil
-	}
-	if len(k.Workload.FaultsOf(k.number, inProcessKinds...)) > 0 {
-		if err := durable.WriteFile(activeFile(k.Run, k.number), []byte(strings.Join(k.active, "\n"))); err != nil {
-			return err
+	for _, c := range k.children {
+		if k.isDown(c) {
+			c.Signal(os.Kill) // all at once, since a large process is slow to go
 		}
 	}
-	if !k.started {
-		if err := k.process.Start(); err != nil {
-			return err
-		}
-		k.started = true
+	var err error
+	if k.isToHave(inProcessKinds...) {
+		err = durable.WriteFile(activeFile(k.Run, k.number, k.host), []byte(strings.Join(k.active, "\n")))
 	}
-	if len(k.Workload.FaultsOf(k.number, "full-disk", "pause")) == 0 {
-		return nil
+	for _, c := range k.children {
+		err = cmp.Or(err, k.applyFaultsTo(c))
 	}
-	return errors.Join(fillDisk(&k.process, k.hasFault("full-disk")), k.pause(k.hasFault("pause")))
+	return err
 }
 
-// pause stops the server until further notice, or resumes it.
-func (k *keeper) pause(paused bool) error {
+func (k *keeper) applyFaultsTo(c *child) error {
+	if k.isDown(c) {
+		c.started = false
+		c.Kill()
+		return nil
+	}
+	if !c.started {
+		if err := c.Start(); err != nil {
+			return err
+		}
+		c.started = true
+	}
+	var err error
+	if c == k.server && k.isToHave("full-disk") {
+		err = fillDisk(&c.Process, k.hasFault("full-disk"))
+	}
+	return errors.Join(err, k.pause(c, k.isPaused(c)))
+}
+
+// pause stops a child until further notice, or resumes it.
+func (k *keeper) pause(c *child, paused bool) error {
 	k.stopMu.Lock()
 	defer k.stopMu.Unlock()
-	k.paused = paused
-	return pause(&k.process, paused)
+	if !paused && !c.paused {
+		return nil
+	}
+	c.paused = paused
+	return pause(&c.Process, paused)
 }
 
-// starve stops the server while it is over its quota.
+// starve stops the children while they are over their quota.
 func (k *keeper) starve(over bool) {
 	k.stopMu.Lock()
 	defer k.stopMu.Unlock()
-	quota.Stop(&k.process, over || k.paused)
+	for _, c := range k.children {
+		quota.Stop(&c.Process, over || c.paused)
+	}
 }
 
 type action struct {
@@ -215,7 +239,7 @@ func (k *keeper) schedule(start time.Time) []action {
 			continue
 		}
 		oldDisk := filepath.Join(k.Home(k.number), "data-before-fault-"+strconv.Itoa(i+1))
-		if f.Kind == "rollback" {
+		if f.Kind == "rollback" && k.server != nil {
 			copyAt := start.Add(on - k.Workload.Periods(2))
 			schedule = append(schedule, action{copyAt, func() error { return k.copyDisk(oldDisk) }})
 		}
@@ -230,30 +254,39 @@ func (k *keeper) schedule(start time.Time) []action {
 func (k *keeper) dataDir() string { return filepath.Join(k.Home(k.number), homedir.DataDir) }
 
 func (k *keeper) beginFault(kind, oldDisk string) error {
-	k.recorder.Event(history.Event{Event: history.Fault, Servers: []int{k.number}, Kind: kind, State: "on"})
+	k.recordFault(kind, "on")
 	if kind == "upgrade" {
 		k.upgrade()
 	}
 	k.active = append(k.active, kind)
 	err := k.applyFaults()
-	if err == nil && (kind == "wipe" || kind == "rollback") {
+	if err == nil && k.server != nil && (kind == "wipe" || kind == "rollback") {
 		err = os.RemoveAll(k.dataDir())
 	}
-	if err == nil && kind == "rollback" {
+	if err == nil && k.server != nil && kind == "rollback" {
 		err = os.Rename(oldDisk, k.dataDir())
 	}
 	return err
 }
 
-// upgrade stops the server as a service manager would, and installs the new build. A server with
-// any of the inProcessKinds can run only the drill's program, and restarts with that.
-func (k *keeper) upgrade() {
-	k.process.Stop()
-	if err := k.process.Wait(); k.started && err != nil {
-		k.recorder.Measure(history.Measurement{Exit: &history.Exit{Server: k.number, How: err.Error()}})
+// recordFault tells the history of a fault, once for all the server's machines.
+func (k *keeper) recordFault(kind, state string) {
+	if k.server != nil {
+		k.recorder.Event(history.Event{Event: history.Fault, Servers: []int{k.number}, Kind: kind, State: state})
 	}
-	if k.process.Path == k.Builds[0] {
-		k.process.Path = k.Builds[1]
+}
+
+// upgrade stops the children as a service manager would, and installs the new build. One that is
+// bent can run only the drill's program, and restarts with that.
+func (k *keeper) upgrade() {
+	for _, c := range k.children {
+		c.Stop()
+		if err := c.Wait(); c.started && err != nil {
+			k.recordExit(c, err)
+		}
+		if c.Path == k.Builds[0] {
+			c.Path = k.Builds[1]
+		}
 	}
 }
 
@@ -261,15 +294,15 @@ func (k *keeper) endFault(kind string) error {
 	i := slices.Index(k.active, kind)
 	k.active = slices.Delete(k.active, i, i+1)
 	err := k.applyFaults()
-	k.recorder.Event(history.Event{Event: history.Fault, Servers: []int{k.number}, Kind: kind, State: "off"})
+	k.recordFault(kind, "off")
 	return err
 }
 
 // copyDisk copies the data folder as it is at one instant, as a snapshot of a
 // disk would. For that the server is stopped while the copy takes.
 func (k *keeper) copyDisk(to string) error {
-	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(k.dataDir(), 0o700), k.pause(true)); err != nil {
+	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(k.dataDir(), 0o700), k.pause(k.server, true)); err != nil {
 		return err
 	}
-	return errors.Join(os.CopyFS(to, os.DirFS(k.dataDir())), k.pause(k.hasFault("pause")))
+	return errors.Join(os.CopyFS(to, os.DirFS(k.dataDir())), k.pause(k.server, k.isPaused(k.server)))
 }

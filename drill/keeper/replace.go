@@ -27,7 +27,7 @@ func (k *keeper) holder() holder {
 		private := k.Addresses.Local(k.number, run.NewcomerPorts+localnet.Private)
 		return holder{&k.newcomer, k.NewcomerHome(k.number), private}
 	}
-	return holder{&k.process, k.Home(k.number), k.Addresses.Local(k.number, localnet.Private)}
+	return holder{&k.server.Process, k.Home(k.number), k.Addresses.Local(k.number, localnet.Private)}
 }
 
 // startNewcomer starts the server that will take this seat, if there is one. The newcomer waits for
@@ -36,7 +36,7 @@ func (k *keeper) startNewcomer() error {
 	if !exists(k.NewcomerHome(k.number)) {
 		return nil
 	}
-	k.newcomer.Path, k.newcomer.Log = k.process.Path, strings.TrimSuffix(k.process.Log, ".log")+"-newcomer.log"
+	k.newcomer.Path, k.newcomer.Log = k.server.Path, strings.TrimSuffix(k.server.Log, ".log")+"-newcomer.log"
 	k.newcomer.Args = []string{"server", "--home", k.NewcomerHome(k.number)}
 	return k.newcomer.Start()
 }

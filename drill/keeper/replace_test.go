@@ -14,7 +14,7 @@ import (
 func TestASeatsOperatorVotesAtTheNewcomerOnceThatIsSeated(t *testing.T) {
 	founded := federationtest.New(federationtest.Options{})
 	next := founded.Replaced(1, 5)
-	k := &keeper{Run: &run.Run{Dir: t.TempDir()}, number: 1}
+	k := &keeper{Run: &run.Run{Dir: t.TempDir()}, number: 1, server: new(child)}
 	home := k.NewcomerHome(1)
 	settings := homedir.Settings{Listen: homedir.Listen{Clients: ":1", Peers: ":2", Web: ":3", Private: "127.0.0.1:4"}}
 	must.Get(0, homedir.WriteHome(home, next.Key(1), settings))

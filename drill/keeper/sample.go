@@ -45,20 +45,19 @@ func (c counters) advance(name string, total float64) float64 {
 	return increase
 }
 
-// sample records the server's costs until ctx ends. CPU, memory, files and disk
-// writes are the kernel's figures; bytes and the audit's CPU are the server's own.
-func (k *keeper) sample(ctx context.Context) {
+// sample records a child's costs until ctx ends. They are the kernel's figures, but for those of [keeper.askServer].
+func (k *keeper) sample(ctx context.Context, c *child) {
 	last, lastPID, totals := time.Now(), 0, counters{}
 	for wait.SleepUntil(ctx, last.Add(k.SampleEvery())) {
-		holder := k.holder()
-		now, pid := time.Now(), holder.process.PID()
+		now, holder := time.Now(), holder{process: &c.Process}
+		if c == k.server {
+			holder = k.holder()
+		}
+		pid := holder.process.PID()
 		if pid != lastPID {
 			clear(totals)
 		}
-		s := &history.ServerSample{
-			Number: k.number, Seconds: now.Sub(last).Seconds(),
-			DiskBytes: folderSize(filepath.Join(holder.home, homedir.DataDir)),
-		}
+		s := &history.ServerSample{Number: k.number, Front: c.front, Seconds: now.Sub(last).Seconds()}
 		last, lastPID = now, pid
 		if p, err := procfs.NewProc(pid); err == nil {
 			stat, _ := p.Stat()
@@ -68,23 +67,34 @@ func (k *keeper) sample(ctx context.Context) {
 			s.Written = totals.advance("written", float64(io.WriteBytes))
 			s.RSS, s.PeakRSS = float64(status.VmRSS), float64(status.VmHWM)
 			s.Files, _ = p.FileDescriptorsLen()
-		}
-		metrics := k.scrape(ctx, holder.private)
-		s.AuditCPU = totals.advance("audit", metrics["lanternwall_audit_cpu_seconds_total"])
-		s.In = totals.advance("in", metrics["lanternwall_received_bytes_total"])
-		s.Out = totals.advance("out", metrics["lanternwall_sent_bytes_total"])
-		s.Repaired = totals.advance("repaired", metrics["lanternwall_repaired_total"])
-		for _, series := range slices.Sorted(maps.Keys(metrics)) {
-			var lie history.Accusation
-			_, err := fmt.Sscanf(series, `lanternwall_lies_total{about=%q,server="%d"}`, &lie.About, &lie.Server)
-			if err == nil && totals.advance(series, metrics[series]) > 0 {
-				s.Accusations = append(s.Accusations, lie)
+			if c != k.server { // a front reads and writes nothing but sockets
+				s.In, s.Out = totals.advance("in", float64(io.RChar)), totals.advance("out", float64(io.WChar))
 			}
 		}
-		if len(k.Builds) > 0 {
-			s.Versions = k.versions(ctx, holder.private)
+		if c == k.server {
+			k.askServer(ctx, holder, totals, s)
 		}
 		k.recorder.Measure(history.Measurement{Server: s})
+	}
+}
+
+// askServer adds to a sample the size of the server's data, and what the server says of itself.
+func (k *keeper) askServer(ctx context.Context, holder holder, totals counters, s *history.ServerSample) {
+	s.DiskBytes = folderSize(filepath.Join(holder.home, homedir.DataDir))
+	metrics := k.scrape(ctx, holder.private)
+	s.AuditCPU = totals.advance("audit", metrics["lanternwall_audit_cpu_seconds_total"])
+	s.In = totals.advance("in", metrics["lanternwall_received_bytes_total"])
+	s.Out = totals.advance("out", metrics["lanternwall_sent_bytes_total"])
+	s.Repaired = totals.advance("repaired", metrics["lanternwall_repaired_total"])
+	for _, series := range slices.Sorted(maps.Keys(metrics)) {
+		var lie history.Accusation
+		_, err := fmt.Sscanf(series, `lanternwall_lies_total{about=%q,server="%d"}`, &lie.About, &lie.Server)
+		if err == nil && totals.advance(series, metrics[series]) > 0 {
+			s.Accusations = append(s.Accusations, lie)
+		}
+	}
+	if len(k.Builds) > 0 {
+		s.Versions = k.versions(ctx, holder.private)
 	}
 }
 

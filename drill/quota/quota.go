@@ -17,10 +17,10 @@ const (
 	interval = 5 * time.Millisecond   // between two looks at its clock
 )
 
-// Enforce limits a process until ctx ends, across its restarts. Multiple picks the process's limit from
-// an entry of the workload. Stop must stop or resume the process, as [Stop] does.
+// Enforce holds processes to one common limit until ctx ends, across their restarts. Multiple picks the limit from
+// an entry of the workload. Stop must stop or resume them all, as [Stop] does.
 func Enforce(
-	ctx context.Context, r *run.Run, timeline *run.Timeline, p *localnet.Process,
+	ctx context.Context, r *run.Run, timeline *run.Timeline, processes []*localnet.Process,
 	multiple func(workload.CPU) float64, stop func(bool),
 ) {
 	w := r.Workload
@@ -33,15 +33,16 @@ func Enforce(
 	}
 	defer stop(false)
 	m := meter{steadyFor: w.Periods(w.CPU[0].Period - 1)}
-	pid, stopped := p.PID(), false
-	total := cpuTime(pid)
+	clocks, stopped := make([]clock, len(processes)), false
+	for i, p := range processes {
+		clocks[i].read(p)
+	}
 	for wait.Sleep(ctx, interval) {
-		if current := p.PID(); current != pid {
-			pid, total, stopped = current, 0, false
+		used, at := time.Duration(0), time.Since(start)
+		for i, p := range processes {
+			used += clocks[i].read(p)
 		}
-		used, at := max(cpuTime(pid)-total, 0), time.Since(start)
-		total += used
-		// A process that someone else has resumed is stopped again.
+		// A process that someone else has resumed or restarted is stopped again.
 		if over := m.advance(at, used, multiple(w.CPUAt(at))); over != stopped || over && used > 0 {
 			stopped = over
 			stop(over)
@@ -49,7 +50,23 @@ func Enforce(
 	}
 }
 
-// A meter is one process's account.
+// A clock follows the processor time of one process.
+type clock struct {
+	pid   int
+	total time.Duration
+}
+
+// read returns what the process has used since the last call.
+func (c *clock) read(p *localnet.Process) time.Duration {
+	if pid := p.PID(); pid != c.pid {
+		*c = clock{pid: pid}
+	}
+	used := max(cpuTime(c.pid)-c.total, 0)
+	c.total += used
+	return used
+}
+
+// A meter is the account of processes that share a limit.
 type meter struct {
 	steadyFor time.Duration // from the start to the first limit
 

@@ -6,8 +6,8 @@ import (
 	"github.com/lanternwall/lanternwall/drill/history"
 )
 
-// Costs are what a round takes. Each figure for servers is that of the server with the most. Each
-// figure for clients is the mean over the clients that were running.
+// Costs are what a round takes. Each figure for servers is that of the server with the most, its fronts included.
+// Each figure for clients is the mean over the clients that were running.
 type Costs struct {
 	ServerCPU     float64 `json:"server_cpu_s_per_round"`
 	AuditCPU      float64 `json:"audit_cpu_s_per_round"`
@@ -15,12 +15,13 @@ type Costs struct {
 	ServerIn      float64 `json:"server_in_bytes_per_round"`
 	ServerOut     float64 `json:"server_out_bytes_per_round"`
 	ServerWritten float64 `json:"server_disk_write_bytes_per_round"`
-	ServerRSS     float64 `json:"server_rss_mb"` // the most that a sample saw
-	ServerFiles   int     `json:"server_open_files"`
+	ServerRSS     float64 `json:"server_rss_mb"`     // the most that a sample saw
+	ServerFiles   int     `json:"server_open_files"` // of one process
 	ServerDisk    float64 `json:"server_disk_mb"`
 	ClientUp      float64 `json:"client_up_bytes_per_round"`
 	ClientDown    float64 `json:"client_down_bytes_per_round"`
 	ClientCPU     float64 `json:"client_cpu_ms_per_round"`
+	ClientRSS     float64 `json:"client_rss_kb"` // the swarms' most memory, over their most running clients
 }
 
 // A span of time, in Unix seconds.
@@ -43,33 +44,31 @@ func (r *Report) costs(spans ...span) (c Costs) {
 	for _, s := range spans {
 		rounds += (s.to - s.from) / period
 	}
-	var (
-		servers      = map[int]history.ServerSample{}
-		clients      history.SwarmSample
-		clientRounds float64
-	)
+	r.addServerCosts(&c, spans, rounds)
+	r.addClientCosts(&c, spans)
+	return c
+}
+
+func (r *Report) addServerCosts(c *Costs, spans []span, rounds float64) {
+	type process struct{ server, front int }
+	servers, most := map[int]history.ServerSample{}, map[process]history.ServerSample{}
 	for _, m := range r.measurements {
-		if s := m.Server; s != nil {
-			if part := overlapShare(spans, m.T, s.Seconds); part > 0 {
-				sum := servers[s.Number]
-				sum.CPU += part * s.CPU
-				sum.AuditCPU += part * s.AuditCPU
-				sum.In += part * s.In
-				sum.Out += part * s.Out
-				sum.Written += part * s.Written
-				servers[s.Number] = sum
-				c.ServerPeakRSS = max(c.ServerPeakRSS, roundTo3(s.PeakRSS/1e6))
-				c.ServerRSS = max(c.ServerRSS, roundTo3(s.RSS/1e6))
-				c.ServerDisk = max(c.ServerDisk, roundTo3(s.DiskBytes/1e6))
-				c.ServerFiles = max(c.ServerFiles, s.Files)
-			}
+		s := m.Server
+		if s == nil {
+			continue
 		}
-		if s := m.Swarm; s != nil {
-			part := overlapShare(spans, m.T, s.Seconds)
-			clients.CPU += part * s.CPU
-			clients.Up += part * s.Up
-			clients.Down += part * s.Down
-			clientRounds += part * float64(s.Running) * s.Seconds / period
+		if part := overlapShare(spans, m.T, s.Seconds); part > 0 {
+			sum, before := servers[s.Number], most[process{s.Number, s.Front}]
+			sum.CPU += part * s.CPU
+			sum.AuditCPU += part * s.AuditCPU
+			sum.In += part * s.In
+			sum.Out += part * s.Out
+			sum.Written += part * s.Written
+			sum.RSS += raise(&before.RSS, s.RSS)
+			sum.PeakRSS += raise(&before.PeakRSS, s.PeakRSS)
+			servers[s.Number], most[process{s.Number, s.Front}] = sum, before
+			c.ServerDisk = max(c.ServerDisk, roundTo3(s.DiskBytes/1e6))
+			c.ServerFiles = max(c.ServerFiles, s.Files)
 		}
 	}
 	for _, sum := range servers {
@@ -78,10 +77,39 @@ func (r *Report) costs(spans ...span) (c Costs) {
 		c.ServerIn = max(c.ServerIn, math.Round(sum.In/rounds))
 		c.ServerOut = max(c.ServerOut, math.Round(sum.Out/rounds))
 		c.ServerWritten = max(c.ServerWritten, math.Round(sum.Written/rounds))
+		c.ServerRSS = max(c.ServerRSS, roundTo3(sum.RSS/1e6))
+		c.ServerPeakRSS = max(c.ServerPeakRSS, roundTo3(sum.PeakRSS/1e6))
+	}
+}
+
+func (r *Report) addClientCosts(c *Costs, spans []span) {
+	sum, most, clientRounds := history.SwarmSample{}, map[string]history.SwarmSample{}, 0.0
+	for _, m := range r.measurements {
+		s := m.Swarm
+		if s == nil {
+			continue
+		}
+		if part := overlapShare(spans, m.T, s.Seconds); part > 0 {
+			before := most[m.Part]
+			sum.CPU += part * s.CPU
+			sum.Up += part * s.Up
+			sum.Down += part * s.Down
+			sum.RSS += raise(&before.RSS, s.RSS)
+			sum.Running += raise(&before.Running, s.Running)
+			most[m.Part] = before
+			clientRounds += part * float64(s.Running) * s.Seconds / r.workload.PeriodS
+		}
 	}
 	if clientRounds > 0 {
-		c.ClientUp, c.ClientDown = math.Round(clients.Up/clientRounds), math.Round(clients.Down/clientRounds)
-		c.ClientCPU = roundTo3(1000 * clients.CPU / clientRounds)
+		c.ClientUp, c.ClientDown = math.Round(sum.Up/clientRounds), math.Round(sum.Down/clientRounds)
+		c.ClientCPU = roundTo3(1000 * sum.CPU / clientRounds)
+		c.ClientRSS = math.Round(sum.RSS / float64(sum.Running) / 1e3)
 	}
-	return c
+}
+
+// raise lifts a maximum to a value, and returns by how much it rose.
+func raise[T int | float64](most *T, value T) (by T) {
+	by = max(value-*most, 0)
+	*most += by
+	return by
 }

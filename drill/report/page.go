@@ -120,12 +120,18 @@ func (r *Report) plots() []plot {
 	}
 }
 
+// servers returns a line for each server. Each point adds the latest samples of the server's fronts.
 func (r *Report) servers(value func(*history.ServerSample) float64) []series {
-	all := make([]series, 7)
+	all, totals, latest := make([]series, 7), make([]float64, 7), map[[2]int]float64{}
 	for _, m := range r.measurements {
-		if m.Server != nil && r.index.Start.T <= m.T && m.T <= r.index.End.T {
-			s := &all[m.Server.Number-1]
-			s.Name, s.points = fmt.Sprint(m.Server.Number), append(s.points, point{m.T, value(m.Server)})
+		if m.Server == nil {
+			continue
+		}
+		n, process := m.Server.Number, [2]int{m.Server.Number, m.Server.Front}
+		totals[n-1] += value(m.Server) - latest[process]
+		latest[process] = value(m.Server)
+		if s := &all[n-1]; m.Server.Front == 0 && r.index.Start.T <= m.T && m.T <= r.index.End.T {
+			s.Name, s.points = fmt.Sprint(n), append(s.points, point{m.T, totals[n-1]})
 		}
 	}
 	return slices.DeleteFunc(all, func(s series) bool { return len(s.points) == 0 })

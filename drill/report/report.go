@@ -40,6 +40,7 @@ type Report struct {
 	Exits     []history.Exit `json:"server_exits"`
 	SHA256GB  float64        `json:"sha256_gb_s"` // the servers' mean
 	Cores     int            `json:"server_cores"`
+	Fronts    int            `json:"fronts"` // of each server, as processes of their own
 	Swarms    int            `json:"swarms"`
 	SwarmLate float64        `json:"swarm_late_s"` // the longest that a swarm waited for a core
 	Rounds    []Round        `json:"rounds"`
@@ -60,6 +61,7 @@ type Round struct {
 	Chance       float64   `json:"chance"`
 	Participants int       `json:"participants"`
 	Dropped      int       `json:"dropped"`
+	Away         int       `json:"away"`   // clients that got no receipt, and did not run all through the window
 	Missed       int       `json:"missed"` // clients that tried and got no receipt
 	Uploads      int       `json:"uploads"`
 	UploadBytes  float64   `json:"upload_bytes"` // of one complete upload
@@ -119,6 +121,8 @@ func (r *Report) addMachines() {
 			machines++
 			r.SHA256GB += (m.Machine.SHA256GB - r.SHA256GB) / machines
 			r.Cores = m.Machine.Cores
+		case m.Server != nil:
+			r.Fronts = max(r.Fronts, m.Server.Front)
 		case m.Exit != nil:
 			r.Exits = append(r.Exits, *m.Exit)
 		case m.Swarm != nil:
@@ -158,7 +162,7 @@ func (r *Report) addRounds() {
 		row := Round{
 			Round: e.Round, Closed: roundTo3(e.Closed - r.index.Start.T), Status: e.Status, Why: e.Why,
 			Capacity: e.Capacity, Chance: roundTo3(e.Chance),
-			Participants: e.Participants, Dropped: uploads.Dropped, Missed: len(uploads.Missed),
+			Participants: e.Participants, Dropped: uploads.Dropped, Away: uploads.Away, Missed: len(uploads.Missed),
 			Uploads: uploads.Complete, UploadBytes: float64(uploads.Bytes / int64(max(uploads.Complete, 1))),
 			Posts: len(e.Posts), Unrecovered: e.Unrecovered, Convicted: len(e.Excluded),
 			Finalize: roundTo3(e.T - e.Closed), Receipt: quantilesOf(waits),
@@ -185,14 +189,9 @@ func (r *Report) addRounds() {
 
 // uploads adds up what the swarms sent to a round, and lists the waits for receipts.
 func (r *Report) uploads(number uint64) (sum history.Uploads, waits []float64) {
-	for _, m := range r.measurements {
-		if u := m.Uploads; u != nil && u.Round == number {
-			sum.Complete, sum.Dropped, sum.Bytes = sum.Complete+u.Complete, sum.Dropped+u.Dropped, sum.Bytes+u.Bytes
-			sum.Missed = append(sum.Missed, u.Missed...)
-			for _, ms := range u.ReceiptMS {
-				waits = append(waits, float64(ms)/1000)
-			}
-		}
+	sum, _ = history.SumUploads(r.measurements, number)
+	for ms, clients := range sum.Waits {
+		waits = append(waits, slices.Repeat([]float64{float64(ms) / 1000}, clients)...)
 	}
 	return sum, waits
 }
@@ -223,13 +222,14 @@ func (r *Report) Summary() [][2]string {
 		{"close to co-signed", r.Finalize.String()},
 		{"last byte to receipt", r.ReceiptWell.String() + " (all well)"},
 		{"a client, a round",
-			fmt.Sprintf("%.1f KB up, %.1f KB down, %.1f ms of CPU", r.ClientUp/1e3, r.ClientDown/1e3, r.ClientCPU)},
+			fmt.Sprintf("%.1f KB up, %.1f KB down, %.1f ms of CPU; %.0f KB of memory",
+				r.ClientUp/1e3, r.ClientDown/1e3, r.ClientCPU, r.ClientRSS)},
 		{"busiest server, a round",
 			fmt.Sprintf("%.1f s of CPU (audit %.2f s), %.0f MB in, %.0f MB out, %.0f MB written; peak %.0f MB",
 				r.ServerCPU, r.AuditCPU, r.ServerIn/1e6, r.ServerOut/1e6, r.ServerWritten/1e6, r.ServerPeakRSS)},
 		{"swarms", fmt.Sprintf("%d, running at most %.1f s late for want of a core", r.Swarms, r.SwarmLate)},
-		{"servers' machines", fmt.Sprintf("%d cores, SHA-256 at %.2f GB/s; servers ended by themselves %d times",
-			r.Cores, r.SHA256GB, len(r.Exits))},
+		{"servers' machines", fmt.Sprintf("%d cores, SHA-256 at %.2f GB/s; %d fronts each; processes ended by themselves %d times",
+			r.Cores, r.SHA256GB, r.Fronts, len(r.Exits))},
 	}
 }
 

@@ -25,7 +25,7 @@ func example() *Report {
 	for post := 1; post <= 100; post++ {
 		events = append(events, history.Event{Event: history.Post, T: 100, Post: post}, history.Event{Event: history.Published, T: 100 + float64(post), Post: post})
 	}
-	measurements := []history.Measurement{{Uploads: &history.Uploads{Round: 2, Complete: 2, Bytes: 600, ReceiptMS: []int{100, 300}}}}
+	measurements := []history.Measurement{{Uploads: &history.Uploads{Round: 2, Complete: 2, Bytes: 600, Waits: map[int]int{100: 1, 300: 1}}}}
 	for t := 93.0; t < 130; t += 4 {
 		measurements = append(measurements, history.Measurement{T: t, Swarm: &history.SwarmSample{Seconds: 4, Running: 50, CPU: 0.1, Up: 20_000}})
 		for n := 1; n <= 7; n++ {
@@ -45,6 +45,19 @@ func TestFigures(t *testing.T) {
 	}
 	if r.FinalizeWell.Max != 1 || r.FinalizeFaulty.Max != 3 || r.ReceiptWell.P99 != 0.3 || r.Aborted[history.Overfull] != 1 || r.Rounds[0].UploadBytes != 300 {
 		t.Errorf("got %+v", r)
+	}
+}
+
+func TestAServersFiguresIncludeItsFronts(t *testing.T) {
+	r := example()
+	for at := 93.0; at < 130; at += 4 {
+		for front := 1; front <= 2; front++ {
+			sample := &history.ServerSample{Number: 1, Front: front, Seconds: 4, CPU: 2, In: 400, PeakRSS: 3e6, Files: 9}
+			r.measurements = append(r.measurements, history.Measurement{T: at, Server: sample})
+		}
+	}
+	if c := r.costs(span{100, 120}); c.ServerCPU != 11 || c.ServerIn != 2000 || c.ServerPeakRSS != 11 || c.ServerFiles != 9 {
+		t.Errorf("got %+v", c)
 	}
 }
 

@@ -20,6 +20,17 @@ type RelayRoute struct {
 // off, its link is thin, or the round trip is to be simulated.
 func (r *Run) RelayRoutes(n int) []RelayRoute { return r.reroute(n, new(homedir.Settings)) }
 
+func (r *Run) relaysClients(n int) bool { return len(r.Workload.FaultsOf(n, "cut")) > 0 }
+
+// ownPeerPort returns where server n itself listens for its peers. Its fronts go there, past any relay.
+func (r *Run) ownPeerPort(n int) localnet.Port {
+	const behindRelay localnet.Port = 22
+	if len(r.Workload.FaultsOf(n, "cut", "cut-peers")) > 0 || r.Workload.Thin.Server == n {
+		return behindRelay
+	}
+	return localnet.Peers
+}
+
 // reroute changes a server's settings to use its relays, and returns those relays. The round trip
 // is added where a link is dialled, so once for each link.
 func (r *Run) reroute(n int, settings *homedir.Settings) (relays []RelayRoute) {
@@ -28,8 +39,8 @@ func (r *Run) reroute(n int, settings *homedir.Settings) (relays []RelayRoute) {
 		spare++
 		return a.Local(n, spare)
 	}
-	inbound := func(port localnet.Port, peers bool) string {
-		d := RelayRoute{From: a.Listen(n, port), To: nextSpare(), BetweenServers: peers}
+	inbound := func(port localnet.Port) string {
+		d := RelayRoute{From: a.Listen(n, port), To: nextSpare()}
 		relays = append(relays, d)
 		return d.To
 	}
@@ -44,12 +55,13 @@ func (r *Run) reroute(n int, settings *homedir.Settings) (relays []RelayRoute) {
 	}
 
 	listen := &settings.Listen
-	if len(r.Workload.FaultsOf(n, "cut")) > 0 {
-		listen.Clients, listen.Web = inbound(localnet.Clients, false), inbound(localnet.Web, false)
+	if r.relaysClients(n) {
+		listen.Clients, listen.Web = inbound(localnet.Clients), inbound(localnet.Web)
 	}
-	allPeers := len(r.Workload.FaultsOf(n, "cut", "cut-peers")) > 0 || r.Workload.Thin.Server == n
+	allPeers := r.ownPeerPort(n) != localnet.Peers
 	if allPeers {
-		listen.Peers = inbound(localnet.Peers, true)
+		listen.Peers = a.Listen(n, r.ownPeerPort(n))
+		relays = append(relays, RelayRoute{From: a.Listen(n, localnet.Peers), To: listen.Peers, BetweenServers: true})
 	}
 	for peer := 1; peer <= federation.Size; peer++ {
 		if peer != n && (allPeers || rtt > 0) {

@@ -39,11 +39,19 @@ type Setup struct {
 	// many machines, as in journal/full-links.md.
 	RealRTT bool `json:"real_rtt"`
 	// Ready is the start rule: how many clients must have taken part in one
-	// round. Zero stands for all of them.
+	// round. Zero stands for all that run from the start.
 	Ready int `json:"ready"`
 	// Builds are the programs that the servers run before and after the fault "upgrade".
 	// Without them, servers run the drill's own program.
 	Builds []string `json:"builds,omitempty"`
+	// FrontHosts are machines for fronts alone, dealt to servers 1 to 7 in turn. Without them, fronts run beside their servers.
+	FrontHosts []string `json:"front_hosts,omitempty"`
+	// ClientHosts are the machines of the swarms. The first also has the readers.
+	ClientHosts []string `json:"client_hosts,omitempty"`
+	// Enrolled has the clients in the ledger from the start, which spares a large run the rounds of their enrolment. It is off
+	// so that drills also test enrolment, unless the workload has members that cannot enrol by themselves. Turn it on for
+	// 100,000 clients or more. See journal/bugs/bug-641-drill-at-scale.md.
+	Enrolled bool `json:"enrolled,omitempty"`
 }
 
 // A Run is a prepared folder, read back.
@@ -57,6 +65,7 @@ type Run struct {
 	Transport http.RoundTripper
 
 	newsroom ed25519.PrivateKey
+	names    map[string][]string // see nameServers
 }
 
 // Prepare writes the folder of a new run, with fresh keys.
@@ -71,18 +80,29 @@ func Prepare(dir string, w *workload.Workload, setup Setup) error {
 	if len(w.CPU) > 0 && runtime.GOOS != "linux" {
 		return errors.New(`the field "cpu" needs Linux: run this workload there`)
 	}
-	setup.Ready = cmp.Or(setup.Ready, w.TotalClients())
+	setup.Ready = cmp.Or(setup.Ready, w.TotalClients()-w.Clients+w.Arrived(0))
+	setup.Enrolled = setup.Enrolled || w.Members > w.TotalClients() || w.Arrived(0) < w.Clients
+	if setup.Enrolled && len(setup.Builds) > 0 {
+		return errors.New(`only the drill's own servers can have members beforehand: leave out --builds, or "members", "present" and "visits"`)
+	}
 	r := &Run{Setup: setup, Dir: dir, Workload: w}
+	if err := r.checkMachines(); err != nil {
+		return err
+	}
 	net, err := localnet.Create(dir, localnet.Plan{
 		Rules: federation.Federation{Name: "Drill", Period: w.Period(), Tables: w.Tables, Capacity: w.Capacity,
 			QuietCapacity: w.QuietCapacity, MinCrowd: w.MinCrowd},
 		Addresses: setup.Addresses,
+		Quota:     r.quota(),
 		Adjust:    func(n int, settings *homedir.Settings) { r.reroute(n, settings) },
 	})
 	if err != nil {
 		return err
 	}
+	r.newsroom = net.Secrets.NewsroomKey
 	return errors.Join(
+		r.prepareMembers(),
+		r.prepareFronts(),
 		r.prepareNewcomers(net.Federation),
 		durable.WriteFile(filepath.Join(dir, newsroomFile), federation.MarshalNewsroomKey(net.Secrets.NewsroomKey)),
 		writeJSON(filepath.Join(dir, workloadFile), w),
@@ -121,6 +141,7 @@ func Open(dir string) (*Run, error) {
 		return nil, err
 	}
 	r.Plan = r.Workload.Plan()
+	r.nameServers()
 	r.newsroom, err = federation.ParseNewsroomKey(key)
 	return r, err
 }
@@ -133,9 +154,4 @@ func (r *Run) Reader() *bulletin.Reader {
 	reader := bulletin.NewReader(r.Federation)
 	reader.Transport = r.Transport
 	return reader
-}
-
-// Invite returns the invitation of the client with the given index.
-func (r *Run) Invite(index int) *federation.Invitation {
-	return federation.Invite(r.Federation, r.newsroom, uint32(index+1))
 }

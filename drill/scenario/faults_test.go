@@ -107,10 +107,13 @@ func kill(servers ...int) fault { return ofServers("kill", servers, (*machine).k
 func (m *machine) dataDir() string { return filepath.Join(m.Home(m.number), homedir.DataDir) }
 
 // wipe kills servers, and empties their disks.
-func wipe(servers ...int) fault {
+func wipe(servers ...int) fault { return lose("", servers...) }
+
+// lose kills servers, and deletes a folder of their data.
+func lose(folder string, servers ...int) fault {
 	return ofServers("wipe", servers, func(m *machine) func() {
 		restart := m.kill()
-		if err := os.RemoveAll(m.dataDir()); err != nil {
+		if err := os.RemoveAll(filepath.Join(m.dataDir(), folder)); err != nil {
 			m.t.Fatal(err)
 		}
 		return restart
@@ -267,4 +270,21 @@ func restored(clients []int, asOf float64) fault {
 		m.folder = m.backup
 		return m.start
 	})
+}
+
+// excused does nothing, but lets rounds leave some clients out.
+func excused(clients []int) fault {
+	f := ofClients(clients, func(*member) func() { return func() {} })
+	f.away = clients
+	return f
+}
+
+// copied runs a second client beside each, on an old folder.
+func copied(clients []int, asOf float64) fault {
+	f := withBackups(clients, asOf, func(m *member) func() {
+		_, stop := m.run(m.backup)
+		return stop
+	})
+	f.away = clients // two copies can keep each other out
+	return f
 }

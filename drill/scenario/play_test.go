@@ -131,7 +131,7 @@ type world struct {
 func newWorld(t *testing.T, load *workload.Workload, out string) *world {
 	addresses := localnet.Addresses{Hosts: [federation.Size]string(slices.Repeat([]string{"127.0.0.1"}, federation.Size))}
 	net := must.Get(localnet.Create(t.TempDir(), localnet.Plan{
-		Rules:     federation.Federation{Period: period, Tables: load.Tables, Capacity: load.Capacity, QuietCapacity: load.QuietCapacity, MinCrowd: load.MinCrowd},
+		Rules:     federation.Federation{Period: load.Period(), Tables: load.Tables, Capacity: load.Capacity, QuietCapacity: load.QuietCapacity, MinCrowd: load.MinCrowd},
 		Addresses: addresses,
 	}))
 	log := must.Get(os.Create(filepath.Join(out, "servers.log")))

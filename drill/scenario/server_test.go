@@ -81,7 +81,8 @@ func (m *machine) start() {
 		colluders[n] = m.net.Secrets.Key(n)
 	}
 	if len(colluders) > 0 {
-		config = traitor.Wrap(ctx, config, traitor.Options{Keys: colluders, On: m.has, Seed: m.Workload.Seed, RTT: m.Workload.RTT()})
+		on := func(kind string) bool { return ctx.Err() == nil && m.has(kind) }
+		config = traitor.Wrap(ctx, config, traitor.Options{Keys: colluders, On: on, Seed: m.Workload.Seed, RTT: m.Workload.RTT()})
 		wrap := config.WrapOrder // a server that stops closes only its own end of the traitor's pipes
 		config.WrapOrder = func(peer int, conn net.Conn) net.Conn {
 			conn = wrap(peer, conn)

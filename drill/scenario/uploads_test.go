@@ -73,9 +73,16 @@ func TestTwoCensorsBesideADeadServerKeepNobodyOut(t *testing.T) {
 	scenario{periods: 2, outcomes: "published published", faults: []fault{censor.by(1, 7), kill(4).from(1.9)}}.playBoth(t)
 }
 
+// Every client starts again, and so must deal.
+func TestTwoCensorsBesideADeadServerKeepNoDealerOut(t *testing.T) {
+	scenario{periods: 2, outcomes: "published published", faults: []fault{
+		censor.by(1, 7), kill(4).from(1.9), stopped(clients(crowd)).during(1.95, 2),
+	}}.play(t)
+}
+
 func TestAFallenCrowdIsNotPublished(t *testing.T) {
 	scenario{clients: 40, posts: []int{10, 10, 0, 0}, outcomes: "published published too_few published", faults: []fault{
-		besieged(clients(25)).during(3, 4),
+		besieged(clients(25)).during(3, 4.15), // past the close, since uploads that were held back count until then
 	}}.play(t)
 }
 
@@ -86,6 +93,16 @@ func TestOnePortThatAnswersIsEnough(t *testing.T) {
 // The liars mislead their clients about the others for two rounds, and then answer nobody.
 func TestLiarsCannotHerdClients(t *testing.T) {
 	scenario{periods: 3, faults: []fault{equivocate.by(3, 4), frame.by(3, 4), silentPorts(3, 4).from(3)}}.play(t)
+}
+
+// The copies start with posts that a round has just closed on, before its record is out.
+// The copy that is admitted keeps the other out for as long as it runs. So their owners close
+// them three rounds later, and every post must then come out, once.
+func TestCopiedFoldersRepeatNoPost(t *testing.T) {
+	scenario{posts: []int{3 * crowd, 0, 0, 0, 0, 0, 0, 0, 0}, faults: []fault{
+		copied(clients(5), 2.9).during(4.01, 7.3),
+		excused(clients(5)).during(8.01, 8.02), // the ledger refuses a header that does not name the closed copy's last
+	}}.play(t)
 }
 
 // The folders come back with waiting posts that have been published since.

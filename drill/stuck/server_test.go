@@ -11,9 +11,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/factored"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/server"
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -23,8 +21,8 @@ type fault string
 
 const (
 	delayTexts   fault = "delay-texts"   // the network holds back the server's shares of the texts
-	delayRepairs fault = "delay-repairs" // the network holds back the server's replies to repairs of clients' seeds
-	cutOff       fault = "cut-off"       // no client reaches the server, and no client's seeds do
+	delayRepairs fault = "delay-repairs" // the network holds back the server's replies to repairs of roots
+	cutOff       fault = "cut-off"       // no client reaches the server, and no packet does
 	lie          fault = "lie"           // the server commits a false hash of the texts, and helps no further
 )
 
@@ -83,24 +81,16 @@ func (c faultyConn) Send(m wire.Message) error {
 				return nil
 			}
 		}
-	case *wire.Held:
-		if fromClient(m.Header) {
-			c.wait(delayRepairs)
-		}
+	case *wire.Roots:
+		c.wait(delayRepairs)
 	}
 	return c.Conn.Send(m)
 }
 
 func (c faultyConn) Receive(limit int) (wire.Message, error) {
-	for {
-		m, err := c.Conn.Receive(limit)
-		if f, ok := m.(*wire.Forward); !ok || !fromClient(f.Header) || !cutOff.on(c.home) {
-			return m, err
-		}
+	m, err := c.Conn.Receive(limit)
+	if b, ok := m.(*wire.Batch); ok && cutOff.on(c.home) {
+		clear(b.Packets)
 	}
-}
-
-func fromClient(header []byte) bool {
-	_, contribution := receipt.ContributorOf(must.Get(submission.ParseHeader(header)).Client)
-	return !contribution
+	return m, err
 }

@@ -30,8 +30,8 @@ const waitTimeout = 3 * time.Minute
 
 var everyone = []int{1, 2, 3, 4, 5, 6, 7}
 
-// Nobody lies. Servers 6 and 7 get no client's seeds. After the verdict servers 1 to 3 are
-// rebuilt, without waiting for each to be serving. Nobody then has the seeds of the pair {4, 5}.
+// Nobody lies. Servers 6 and 7 get no client's roots. After the verdict servers 1 to 3 are
+// rebuilt, without waiting for each to be serving. Nobody then has the roots of the pair {4, 5}.
 func TestALostSeed(t *testing.T) {
 	slowtest.Mark(t)
 	f := start(t)

@@ -3,24 +3,29 @@ package swarm
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/workload"
+	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/trace"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 // A member is one honest client, through all its restarts, and the person who uses it. Only the
-// goroutine that plays the swarm's schedule calls join, start, stop and addPost.
+// goroutine that plays the swarm's schedule calls start, stop and addPost.
 type member struct {
-	swarm  *swarm
-	index  int
-	slow   bool
-	folder client.Memory
+	swarm    *swarm
+	index    int
+	slow     bool
+	absences []workload.Absence
+	folder   memoryFolder
+	stays    []stay
 
 	client  atomic.Pointer[client.Client] // the latest instance
 	cancel  context.CancelFunc
@@ -40,26 +45,54 @@ func (m *member) config() client.Config {
 	}
 }
 
-func (m *member) join(ctx context.Context) error {
-	m.posts, m.uplink.receipts = map[client.PostID]int{}, map[uint64]bool{}
-	if err := client.Create(m.config(), m.swarm.Federation, m.swarm.Invite(m.index)); err != nil {
-		return err
+// create makes the member's folder. That of a member who was enrolled beforehand is as [client.Join] leaves it.
+func (m *member) create() error {
+	fed := m.swarm.Federation
+	if !m.swarm.Enrolled {
+		return client.Create(m.config(), fed, m.swarm.Invite(m.index))
 	}
-	m.start(ctx)
-	return nil
+	number, key, enrolment := m.swarm.Member(m.index)
+	id := &folder.Identity{Federation: fed.ID(), Key: key, Enrolment: enrolment, Reads: m.config().Read}
+	return errors.Join(
+		m.folder.WriteFile(folder.FederationFile, m.swarm.federationFile),
+		m.folder.WriteFile(folder.OutboxFile, id.SealState(&folder.State{Number: number, Confirmed: true})),
+		m.folder.WriteFile(folder.IdentityFile, id.Seal("")),
+	)
+}
+
+// open reads the member's folder, which it makes the first time.
+func (m *member) open() (*client.Client, error) {
+	if len(m.stays) == 0 {
+		m.posts = map[client.PostID]int{}
+		if err := m.create(); err != nil {
+			return nil, err
+		}
+	}
+	return client.Open(m.config())
+}
+
+// plannedStays returns how often a member that runs at all is started.
+func (m *member) plannedStays() int {
+	if len(m.absences) > 0 && m.absences[0].Initial() {
+		return len(m.absences)
+	}
+	return len(m.absences) + 1
 }
 
 // start runs the client from what its folder holds.
 func (m *member) start(ctx context.Context) {
 	m.running.Wait()
 	ctx, m.cancel = context.WithCancel(ctx)
-	c, err := client.Open(m.config())
+	c, err := m.open()
+	if m.stays = append(m.stays, stay{from: time.Now()}); len(m.stays) == m.plannedStays() {
+		m.folder.discard()
+	}
 	if err != nil {
 		m.swarm.fail(fmt.Errorf("client %d could not start: %w", m.index, err))
 		return
 	}
 	m.client.Store(c)
-	hooks := &trace.Hooks{Conn: func(_ int, _ ed25519.PrivateKey, conn wire.Conn) wire.Conn {
+	hooks := &trace.Hooks{Receipted: m.onReceipts, Conn: func(_ int, _ ed25519.PrivateKey, conn wire.Conn) wire.Conn {
 		return &uploadConn{Conn: conn, member: m}
 	}}
 	m.running.Go(func() {
@@ -74,12 +107,20 @@ func (m *member) start(ctx context.Context) {
 	m.flush()
 }
 
-func (m *member) stop() { m.cancel() }
+func (m *member) stop() {
+	m.stays[len(m.stays)-1].to = time.Now()
+	m.cancel()
+}
 
 func (m *member) addPost(post workload.Post) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if status := m.client.Load().Status(); status.Enrolled {
+	c := m.client.Load()
+	if c == nil {
+		m.swarm.fail(fmt.Errorf("post %d is for client %d, which has not been started: raise \"present\"", post.Number, m.index))
+		return
+	}
+	if status := c.Status(); status.Enrolled {
 		m.number = status.Number
 	}
 	m.swarm.unfinished.Add(1)

@@ -8,10 +8,13 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/lanternwall/lanternwall/drill/attack"
 	"github.com/lanternwall/lanternwall/drill/history"
@@ -23,22 +26,23 @@ import (
 )
 
 const (
-	// MaxClients is the most that one process should host. A client that is
-	// failing over has three connections, and a process may have 20,000 files. Under overload a
-	// client wants all seven, and some of its dials then fail: see journal/bug-26-collapse.md.
-	MaxClients = 5000
 	// joinEvery spaces the clients' first connections, over all slices.
 	joinEvery = 250 * time.Microsecond
+	// joinEveryOnACore also spaces those of a large crowd, so that one round does not get all their dealings.
+	joinEveryOnACore = 20 * time.Millisecond
 )
 
 type swarm struct {
 	*run.Run
-	timeline      *run.Timeline
-	recorder      *history.Recorder
-	members       map[int]*member // by index; fixed before any starts
-	tabs          map[int]*tab    // likewise, for those in browsers
-	interceptFrom *member         // the member whose submissions attackers replay
-	fail          context.CancelCauseFunc
+	timeline       *run.Timeline
+	recorder       *history.Recorder
+	members        map[int]*member // by index; fixed before any starts
+	tabs           map[int]*tab    // likewise, for those in browsers
+	interceptFrom  *member         // the member whose submissions attackers replay
+	federationFile []byte
+	fail           context.CancelCauseFunc
+
+	turnstile turnstile
 
 	up, down    atomic.Int64 // bytes since the last sample
 	running     atomic.Int64 // clients
@@ -54,18 +58,22 @@ func Run(ctx context.Context, r *run.Run, slice, of int, recorder *history.Recor
 	if slice < 0 || slice >= of {
 		return fmt.Errorf("there is no slice %d of %d: slices count from 0", slice, of)
 	}
-	if least := Processes(r.Workload.Clients); of < least {
-		return fmt.Errorf("a swarm hosts at most %d clients: use %d slices or more", MaxClients, least)
+	if least := r.FewestSwarms(); of < least {
+		return fmt.Errorf("a swarm hosts at most %d clients: use %d slices or more", run.SwarmSize, least)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	s := &swarm{Run: r, timeline: r.Timeline(ctx), recorder: recorder, fail: cancel,
+	s := &swarm{Run: r, timeline: r.Timeline(ctx), recorder: recorder, fail: cancel, federationFile: r.Federation.Marshal(),
 		members: map[int]*member{}, tabs: map[int]*tab{}, uploads: map[uint64]*history.Uploads{}}
+	if s.isLarge() && !r.Workload.Limits(workload.CPU.OfClients) { // a workload that starves its clients means to
+		s.turnstile = make(turnstile, 32)
+	}
+	absences := r.Workload.Absences()
 	for index := slice; index < r.Workload.Clients; index += of {
 		if index < r.Workload.Browsers {
 			s.tabs[index] = &tab{swarm: s, index: index, posts: make(chan workload.Post, len(r.Plan.Posts))}
 			continue
 		}
-		s.members[index] = &member{swarm: s, index: index, slow: r.Workload.IsSlow(index)}
+		s.members[index] = &member{swarm: s, index: index, slow: r.Workload.IsSlow(index), absences: absences[index]}
 		s.interceptFrom = cmp.Or(s.interceptFrom, s.members[index])
 	}
 	var background sync.WaitGroup
@@ -82,26 +90,27 @@ func Run(ctx context.Context, r *run.Run, slice, of int, recorder *history.Recor
 	for _, m := range s.members {
 		m.running.Wait()
 	}
-	s.recordMissed()
-	for _, round := range slices.Sorted(maps.Keys(s.uploads)) {
-		recorder.Measure(history.Measurement{Uploads: s.uploads[round]})
-	}
+	s.recordRounds()
 	return err
 }
 
-// Processes returns the fewest swarms that can host so many clients.
-func Processes(clients int) int { return (clients + MaxClients - 1) / MaxClients }
+// isLarge reports whether the crowd could swamp its own machines: it fills many swarms, and no enrolment holds it back.
+func (s *swarm) isLarge() bool { return s.Enrolled && s.FewestSwarms() > 2 }
 
 func (s *swarm) play(ctx context.Context) error {
 	s.timeline.Terms(ctx, 2) // wait until the federation is open
-	opened := time.Now()
+	opened, gap := time.Now(), joinEvery
+	if s.isLarge() {
+		gap = max(gap, joinEveryOnACore/time.Duration(runtime.NumCPU()*max(len(s.ClientHosts), 1)))
+	}
 	for _, index := range slices.Sorted(maps.Keys(s.members)) {
-		if !wait.SleepUntil(ctx, opened.Add(time.Duration(index)*joinEvery)) {
+		if index >= s.Workload.Arrived(0) {
+			break
+		}
+		if !wait.SleepUntil(ctx, opened.Add(time.Duration(index)*gap)) {
 			return context.Cause(ctx)
 		}
-		if err := s.members[index].join(ctx); err != nil {
-			return err
-		}
+		s.members[index].start(ctx)
 	}
 	start, _, err := s.timeline.AwaitStart(ctx)
 	if err != nil {
@@ -136,9 +145,14 @@ type action struct {
 // schedule returns this slice's part of the plan, in order of time.
 func (s *swarm) schedule(ctx context.Context) []action {
 	var schedule []action
-	for index, m := range s.members {
-		for _, a := range s.Plan.Absences[index] {
-			schedule = append(schedule, action{a.From, m.stop}, action{a.To, func() { m.start(ctx) }})
+	for _, m := range s.members {
+		for _, a := range m.absences {
+			if !a.Initial() {
+				schedule = append(schedule, action{a.From, m.stop})
+			}
+			if !a.Final() {
+				schedule = append(schedule, action{a.To, func() { m.start(ctx) }})
+			}
 		}
 	}
 	for _, post := range s.Plan.Posts {
@@ -157,33 +171,9 @@ func (s *swarm) updateUploads(round uint64, change func(*history.Uploads)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.uploads[round] == nil {
-		s.uploads[round] = &history.Uploads{Round: round}
+		s.uploads[round] = &history.Uploads{Round: round, Waits: map[int]int{}}
 	}
 	change(s.uploads[round])
-}
-
-// recordMissed notes, once the clients have stopped, which of them were left out
-// of a round though they ran all through its window and were not to drop out.
-func (s *swarm) recordMissed() {
-	start, first, _ := s.timeline.Start()
-	last, ended := s.timeline.Last()
-	for round := first; ended && round <= last; round++ {
-		terms, _ := s.timeline.Terms(context.Background(), round) // known, since the round is out
-		if terms.None() {
-			continue // the round opens an era, and nobody takes part
-		}
-		closes := terms.Deadline.Sub(start)
-		for index, m := range s.members {
-			_, drops := s.Workload.Drops(index, int(round-first))
-			// An absence is at least a period long, so it covers one end of a window.
-			absent := s.Plan.Absent(index, closes-s.Workload.Period()) || s.Plan.Absent(index, closes)
-			m.uplink.mu.Lock()
-			if !drops && !absent && !m.uplink.receipts[round] {
-				s.updateUploads(round, func(u *history.Uploads) { u.Missed = append(u.Missed, index) })
-			}
-			m.uplink.mu.Unlock()
-		}
-	}
 }
 
 func (s *swarm) sample(ctx context.Context) {
@@ -193,9 +183,16 @@ func (s *swarm) sample(ctx context.Context) {
 		cpu, now := cputime.Seconds(), time.Now()
 		s.recorder.Measure(history.Measurement{Swarm: &history.SwarmSample{
 			Seconds: now.Sub(last).Seconds(), Late: max(now.Sub(last)-s.SampleEvery(), 0).Seconds(),
-			Running: int(s.running.Load()), CPU: cpu - lastCPU,
+			Running: int(s.running.Load()), CPU: cpu - lastCPU, RSS: residentBytes(),
 			Up: float64(s.up.Swap(0)), Down: float64(s.down.Swap(0)),
 		}})
 		last, lastCPU = now, cpu
 	}
+}
+
+// residentBytes returns this process's memory, or zero where the system does not tell.
+func residentBytes() float64 {
+	self, _ := procfs.Self()
+	stat, _ := self.Stat()
+	return float64(stat.ResidentMemory())
 }

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 var errDropped = errors.New("the drill has dropped this client from the round")
@@ -19,14 +21,35 @@ var errDropped = errors.New("the drill has dropped this client from the round")
 // An uplink is the state of a member's access to the network, which all the member's connections
 // share.
 type uplink struct {
-	sent atomic.Int64
+	sent    atomic.Int64
+	cutAt   atomic.Int64 // unless this is zero, a write ends after so many sevenths of its bytes
+	cutting sync.Mutex   // is held while cutAt is set
 
 	mu         sync.Mutex
-	busyUntil  time.Time       // when a slow uplink is free again
-	downUntil  time.Time       // the deadline of the last round that the member dropped out of
-	round      uint64          // of the latest complete upload
-	lastByteAt time.Time       // of the first complete upload to that round; zero once there is a receipt
-	receipts   map[uint64]bool // by round
+	busyUntil  time.Time // when a slow uplink is free again
+	downUntil  time.Time // the deadline of the last round that the member dropped out of
+	round      uint64    // of the latest complete upload
+	lastByteAt time.Time // of the first complete upload to that round; zero once there is a receipt
+	deeds      []deeds   // by round
+}
+
+// note adds to what the member did in a round.
+func (u *uplink) note(round uint64, did deeds) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for uint64(len(u.deeds)) <= round {
+		u.deeds = append(u.deeds, 0)
+	}
+	u.deeds[round] |= did
+}
+
+func (u *uplink) deedsIn(round uint64) deeds {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if round >= uint64(len(u.deeds)) {
+		return 0
+	}
+	return u.deeds[round]
 }
 
 func (u *uplink) down() bool {
@@ -39,7 +62,10 @@ func (m *member) dial(ctx context.Context, network, address string) (net.Conn, e
 	if m.uplink.down() {
 		return nil, errDropped
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err := m.swarm.turnstile.pass(ctx); err != nil {
+		return nil, err
+	}
+	conn, err := m.swarm.Dial(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +87,11 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 
 func (c *meteredConn) Write(p []byte) (written int, err error) {
 	m := c.member
+	if sevenths := int(m.uplink.cutAt.Load()); sevenths > 0 {
+		written, _ = c.write(p[:len(p)*sevenths/7])
+		c.Close()
+		return written, errDropped
+	}
 	if _, _, started := m.swarm.timeline.Start(); !m.slow || !started {
 		return c.write(p)
 	}
@@ -102,53 +133,56 @@ type uploadConn struct {
 	wire.Conn
 	member *member
 
-	mu          sync.Mutex // guards the upload under way
-	upload      submission.Submission
-	packetCache submission.PacketCache
-	sentBefore  int64
+	mu         sync.Mutex // guards the upload under way
+	upload     *wire.Upload
+	sentBefore int64
 }
 
-func (c *uploadConn) Send(message wire.Message) (err error) {
+func (c *uploadConn) Send(message wire.Message) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m := c.member
 	switch message := message.(type) {
 	case *wire.Offer:
 		if m.uplink.down() {
-			c.Close()
-			return errDropped
+			return c.drop()
 		}
-		c.sentBefore = m.uplink.sent.Load()
-		if c.upload.Header, err = submission.ParseHeader(message.Header); err != nil {
-			return err
+	case *wire.Upload:
+		if m.uplink.down() {
+			return c.drop()
+		}
+		c.upload, c.sentBefore = message, m.uplink.sent.Load()
+		if m.client.Load().Federation().Tables == federation.Factored {
+			return c.sendLast(message, nil)
 		}
 	case *wire.Body:
-		if m.isIntercepted() {
-			c.upload.Body = slices.Clone(message.Bytes)
-		}
-	case *wire.Packets:
-		if after, drops := m.dropsOut(c.upload.Header.Round); drops {
-			if after > 0 {
-				c.Conn.Send(&wire.Packets{Sealed: message.Sealed[:after]})
-			}
-			c.Close()
-			return errDropped
-		}
-		if m.isIntercepted() {
-			for i, sent := range message.Sealed {
-				c.upload.Packets[i] = c.packetCache.Restore(i+1, sent)
-			}
-		}
-		return c.sendLast(message)
+		return c.sendLast(message, message.Bytes)
 	}
 	return c.Conn.Send(message)
+}
+
+func (c *uploadConn) drop() error {
+	c.Close()
+	return errDropped
+}
+
+// intercept gives the swarm's attackers an upload.
+func (m *member) intercept(upload *wire.Upload, body []byte) {
+	var dealing [32]byte
+	if last := m.swarm.intercepted.Load(); last != nil {
+		dealing = last.Header.Dealing
+	}
+	c := m.client.Load()
+	sub := upload.Submission(c.Federation().ID(), c.Status().Number, submission.Life(c.Federation().Period), dealing)
+	sub.Body = slices.Clone(body)
+	m.swarm.intercepted.Store(sub)
 }
 
 // isIntercepted reports whether the swarm's attackers get this member's
 // submissions to replay, as they would from a hostile entry.
 func (m *member) isIntercepted() bool { return m == m.swarm.interceptFrom }
 
-// dropsOut reports whether the member is to drop out of a round, and after how many packets. If so,
+// dropsOut reports whether the member is to drop out of a round, and after how many sevenths of its last message. If so,
 // the member is kept offline until that round has closed.
 func (m *member) dropsOut(round uint64) (after int, drops bool) {
 	_, first, started := m.swarm.timeline.Start()
@@ -158,13 +192,11 @@ func (m *member) dropsOut(round uint64) (after int, drops bool) {
 	if after, drops = m.swarm.Workload.Drops(m.index, int(round-first)); !drops {
 		return 0, false
 	}
-	m.swarm.updateUploads(round, func(u *history.Uploads) { u.Dropped++ })
+	m.uplink.note(round, droppedOut)
 	status := m.client.Load().Status()
 	terms, known := status.Terms, status.Round == round
 	if !known { // a wide table's uploads begin while the round before is still open
-		ended, cancel := context.WithCancel(context.Background())
-		cancel() // so that this does not wait
-		terms, known = m.swarm.timeline.Terms(ended, round)
+		terms, known = m.swarm.knownTerms(round)
 	}
 	if known {
 		m.uplink.mu.Lock()
@@ -174,18 +206,39 @@ func (m *member) dropsOut(round uint64) (after int, drops bool) {
 	return after, true
 }
 
-func (c *uploadConn) sendLast(packets *wire.Packets) error {
-	if err := c.Conn.Send(packets); err != nil {
+func (s *swarm) knownTerms(round uint64) (record.Terms, bool) {
+	ended, cancel := context.WithCancel(context.Background())
+	cancel() // so that this does not wait
+	return s.timeline.Terms(ended, round)
+}
+
+// sendLast sends the message that completes an upload, unless the member is to drop out.
+func (c *uploadConn) sendLast(last wire.Message, body []byte) error {
+	m, round := c.member, c.upload.Round
+	if after, drops := m.dropsOut(round); drops {
+		if after > 0 {
+			m.uplink.cutting.Lock()
+			defer m.uplink.cutting.Unlock()
+			m.uplink.cutAt.Store(int64(after))
+			defer m.uplink.cutAt.Store(0)
+			c.Conn.Send(last)
+		}
+		return c.drop()
+	}
+	m.uplink.note(round, sent)
+	err := c.Conn.Send(last)
+	if terms, known := m.swarm.knownTerms(round); !known || time.Now().Before(terms.Deadline) {
+		m.uplink.note(round, inTime)
+	}
+	if err != nil {
 		return err
 	}
-	m, round := c.member, c.upload.Header.Round
 	m.swarm.updateUploads(round, func(u *history.Uploads) {
 		u.Complete++
 		u.Bytes += m.uplink.sent.Load() - c.sentBefore
 	})
 	if m.isIntercepted() {
-		upload := c.upload
-		m.swarm.intercepted.Store(&upload)
+		m.intercept(c.upload, body)
 	}
 	m.uplink.mu.Lock()
 	defer m.uplink.mu.Unlock()
@@ -195,20 +248,15 @@ func (c *uploadConn) sendLast(packets *wire.Packets) error {
 	return nil
 }
 
-func (c *uploadConn) Receive(limit int) (wire.Message, error) {
-	message, err := c.Conn.Receive(limit)
-	if receipt, ok := message.(*wire.Receipt); ok {
-		u := &c.member.uplink
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		u.receipts[receipt.Round] = true
-		if u.round == receipt.Round && !u.lastByteAt.IsZero() {
-			took := int(time.Since(u.lastByteAt).Milliseconds())
-			u.lastByteAt = time.Time{}
-			c.member.swarm.updateUploads(receipt.Round, func(u *history.Uploads) {
-				u.ReceiptMS = append(u.ReceiptMS, took)
-			})
-		}
+// onReceipts notes that the client has found five receipts right.
+func (m *member) onReceipts(round uint64) {
+	u := &m.uplink
+	u.note(round, receipted)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.round == round && !u.lastByteAt.IsZero() {
+		took := int(time.Since(u.lastByteAt).Round(10 * time.Millisecond).Milliseconds())
+		u.lastByteAt = time.Time{}
+		m.swarm.updateUploads(round, func(u *history.Uploads) { u.Waits[took]++ })
 	}
-	return message, err
 }

@@ -3,19 +3,16 @@ package traitor
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	mathrand "math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/batch"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
-	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -40,23 +37,6 @@ func (t *traitor) exhaust(ctx context.Context, peer int) {
 			})
 		}
 	}
-	forward := func(corrupt func(*submission.Header)) func(wire.Conn, uint32) bool {
-		return func(conn wire.Conn, _ uint32) bool {
-			m := t.unheldForward.Load()
-			if m == nil {
-				return false
-			}
-			h, packet := header(m.Header), slices.Clone(m.Packet)
-			corrupt(h)
-			rand.Read(packet[:32])
-			return conn.Send(&wire.Forward{Header: h.Bytes(), Packet: packet, Attachment: m.Attachment}) == nil
-		}
-	}
-	run(4, forward(func(*submission.Header) {})) // a signature check, and then a decapsulation
-	run(4, forward(func(h *submission.Header) { h.Client = 1 + mathrand.Uint32N(t.maxClient.Load()+1) }))
-	if t.rank(peer, 0)%2 == 0 {
-		run(1, forward(func(h *submission.Header) { h.Claim = make([]byte, submission.MaxClaim) }))
-	}
 	run(1, func(conn wire.Conn, _ uint32) bool { return call(conn, &wire.Done{}) })
 	run(1, func(conn wire.Conn, _ uint32) bool { return call(conn, &wire.WantRounds{}) })
 	run(1, func(conn wire.Conn, _ uint32) bool { return call(conn, t.blocksRequest(peer)) })
@@ -67,11 +47,8 @@ func (t *traitor) exhaust(ctx context.Context, peer int) {
 		return call(conn, &wire.WantProducts{Round: t.liveRounds()[1], First: i % 3, Count: 1})
 	})
 	run(4, func(conn wire.Conn, i uint32) bool {
-		request := &wire.WantHeld{Round: t.liveRounds()[1+i%2]}
-		for range receipt.MaxBucketSize {
-			request.Clients = append(request.Clients, 1+mathrand.Uint32N(t.maxClient.Load()+1))
-		}
-		return call(conn, request)
+		requests := t.batches.requests(t.liveRounds()[1+i%2])
+		return call(conn, requests[mathrand.N(len(requests))])
 	})
 }
 
@@ -81,30 +58,20 @@ func (t *traitor) blocksRequest(peer int) *wire.LogRequest {
 	return &wire.LogRequest{Bytes: append(binary.BigEndian.AppendUint64([]byte{1, 1}, uint64(after)), 0, 0, 0, 0)}
 }
 
-// sendJunkPackets sends junk packets in place of a forward's real packet, as many as an honest
-// entry server could be made to send. Peers then go on wanting the header, so one such forward of
-// each round is kept for reuse.
-func (c *peerConn) sendJunkPackets(m *wire.Forward) (err error) {
-	junk := &wire.Forward{
-		Header: slices.Clone(m.Header), Packet: slices.Clone(m.Packet), Attachment: slices.Clone(m.Attachment),
-	}
-	for i := 0; i < wire.MaxUploads && err == nil; i++ {
-		rand.Read(junk.Packet[:32])
-		err = c.Conn.Send(junk)
-	}
-	if old := c.t.unheldForward.Load(); old == nil || header(old.Header).Round < header(m.Header).Round {
-		c.t.unheldForward.Store(junk)
-	}
-	return err
-}
-
 // replyWithJunk intercepts some of a peer's messages, and reports whether to close the connection.
 func (c *peerConn) replyWithJunk(m wire.Message) bool {
 	switch m := m.(type) {
-	case *wire.Forward:
-		c.gotForward.Store(true)
-	case *wire.Done: // the peer must shake hands again for its next batch
-		return c.gotForward.Load()
+	case *wire.WantBatches: // the peer must hash a full batch, and then shake hands again
+		if len(m.Hashes) > 0 && m.Hashes[0][0]%2 == 0 {
+			c.Conn.Send(&wire.Batch{Hash: m.Hashes[0], Body: make([]byte, c.t.format(m.Round).Size(batch.MaxItems, 0))})
+			return true
+		}
+	case *wire.WantUnlogged: // rosters that the peer must get into the log before it votes
+		for client := range c.t.maxClient.Load() {
+			if c.Conn.Send(&wire.Data{Bytes: ledger.Sign(c.t.fed, c.t.config.Key, emptyRoster(m.Round, client+1))}) != nil {
+				break
+			}
+		}
 	case *wire.Subscribe: // but some feeds must get through, for the lies in them
 		if m.Round%2 == 0 || m.Round >= c.t.newestRound.Load() {
 			c.Conn.Send(&wire.Round{Bytes: junkRounds()[mathrand.N(2)]})
@@ -140,20 +107,18 @@ var junkReport = sync.OnceValue(func() []byte {
 })
 
 // costlyStatement returns a new statement of at most size bytes. With size 0 it returns a statement
-// that will likely pass the ledger's check: a vote that expires at once, or padded holdings.
+// that will likely pass the ledger's check: a vote that expires at once, or a padded roster.
 func (t *traitor) costlyStatement(size int) []byte {
 	if size == 0 && mathrand.N(8) > 0 {
 		change := federation.Change{Period: t.fed.Period, MinCrowd: t.fed.MinCrowd + 1 + mathrand.N(1000)}
 		vote := ledger.ChangeVote{Change: change, Expires: time.Now().Add(50 * time.Millisecond)}
 		return ledger.Sign(t.fed, t.config.Key, vote)
 	}
-	members := make([]receipt.SubmissionID, ledger.MaxHoldings)
+	items := batch.MaxItems
 	if size > 0 {
-		members = members[:(size-100)/36]
+		items = min(items, (size-150)/(batch.RosterSize(1, 1)-batch.RosterSize(0, 0)))
 	}
-	members[0].Client = 1 + mathrand.Uint32N(t.maxClient.Load()+1)
-	rand.Read(members[1].Header[:])
-	return ledger.Sign(t.fed, t.config.Key, ledger.Holdings{Round: t.newestRound.Load(), Submissions: members})
+	return ledger.Sign(t.fed, t.config.Key, paddedRoster(t.newestRound.Load(), t.anyClient(), items))
 }
 
 // keepBlocksComing submits statements steadily, so that the colluders' turns to propose come often.

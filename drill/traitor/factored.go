@@ -6,12 +6,12 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternwall/lanternwall/federation"
 	tables "github.com/lanternwall/lanternwall/internal/factored"
 	"github.com/lanternwall/lanternwall/internal/factored/claim"
 	"github.com/lanternwall/lanternwall/internal/factored/share"
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/factored/tally"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -34,11 +34,10 @@ func newFactored(t *traitor) tableAttacks {
 
 // A roundState is what a traitor has learned and made in one round.
 type roundState struct {
-	participants  int                            // by the wrapped server's vote
-	coins         map[int]*share.Shares          // the true shares of checks' coins, by step
-	products      map[int]*share.Shares          // by reveal: its own true product share so far, and for the sheet everyone's
-	lies          map[int]*pendingLie            // by reveal
-	contributions map[int]*submission.Submission // forged, by the server that they name
+	participants int                   // by the wrapped server's vote
+	coins        map[int]*share.Shares // the true shares of checks' coins, by step
+	products     map[int]*share.Shares // by reveal: its own true product share so far, and for the sheet everyone's
+	lies         map[int]*pendingLie   // by reveal
 }
 
 // state returns a round's state, and forgets that of old rounds. The caller holds mu.
@@ -46,7 +45,6 @@ func (f *factored) state(round uint64) *roundState {
 	if f.rounds[round] == nil {
 		f.rounds[round] = &roundState{
 			coins: map[int]*share.Shares{}, products: map[int]*share.Shares{}, lies: map[int]*pendingLie{},
-			contributions: map[int]*submission.Submission{},
 		}
 		for old := range f.rounds {
 			if old+4 < round {
@@ -67,7 +65,11 @@ func (*factored) steps() (all, texts int) { return factoredSteps, firstCheckStep
 func (*factored) convicts(step uint32) bool {
 	return step == tables.StepClaims || step == tables.StepTests
 }
-func (*factored) attachment([]byte, int) []byte { return nil }
+
+func (*factored) claimSize() int {
+	size, _ := claim.Encoder{Shape: table.Standard}.Sizes()
+	return size
+}
 
 func (f *factored) falseShare(round uint64, m *wire.Share, through []int) []byte {
 	return f.offPolynomial(round, m.Bytes, through[:min(2, len(through))])
@@ -91,32 +93,21 @@ func (t *traitor) offPolynomial(round uint64, genuine []byte, roots []int) []byt
 	return wrong
 }
 
-func (f *factored) forge(h *submission.Header, _ record.Terms) *submission.Draft {
-	d := submission.NewDraft(h.Federation, h.Round, h.Client)
-	d.Header.Claim = make([]byte, len(h.Claim))
+func (f *factored) forge(round uint64, client uint32, _ record.Terms) *submission.Draft {
+	d := submission.NewDraft(f.fed.ID(), round, client)
+	d.Deal(f.config.Key.Identity, submission.Life(f.fed.Period))
+	d.Header.Claim = make([]byte, f.claimSize())
 	rand.Read(d.Header.Claim)
-	d.Header.Sign(f.config.Key.Identity)
 	return d
-}
-
-// falsify flips a bit of a selector. There is nothing but the header to change.
-func (*factored) falsify(part *wire.Forward, _ int, _ bool) {
-	h := header(part.Header)
-	h.Claim[0] ^= 1
-	part.Header = h.Bytes()
 }
 
 func (f *factored) rewrite(c *peerConn, kind string, m wire.Message) ([]wire.Message, bool) {
 	switch m := m.(type) {
-	case *wire.Forward:
-		if h := header(m.Header); h.Client == receipt.Contributor(f.self) {
-			return f.contribute(c, kind, h, m)
-		}
 	case *wire.Product:
 		if kind == Lie {
 			return f.sendProductShare(c, m)
 		}
-	case *wire.Share, *wire.BucketSignature:
+	case *wire.Share, *wire.Receipts:
 		if kind == Pry {
 			return f.prompt(c, m), true
 		}
@@ -138,52 +129,14 @@ func (f *factored) prompt(c *peerConn, m wire.Message) (messages []wire.Message)
 	return append(messages, m)
 }
 
-// contribute returns what to send in place of the server's own contribution.
-func (f *factored) contribute(
-	c *peerConn, kind string, h *submission.Header, m *wire.Forward,
-) (parts []wire.Message, ok bool) {
-	add := func(server int) {
-		// Until the terms are published there is no contribution, and the wrapped server tries
-		// again.
-		if s := f.contribution(h, server); s != nil {
-			parts = append(parts, &wire.Forward{Header: s.Header.Bytes(), Packet: s.Packets[c.peer-1]})
-		}
-	}
-	switch kind {
-	case Lie: // a contribution with a post in it
-		add(f.self)
-	case Equivocate: // the true contribution to just enough peers to admit it, and a second to the rest
-		if c.inMinimalQuorum(h) {
-			return list(m), true
-		}
-		add(f.self)
-	case Frame: // a contribution in the name of each honest server, so as to know every coin
-		for _, victim := range f.honest {
-			add(victim)
-		}
-		parts = append(parts, m)
-	default:
-		return nil, false
-	}
-	return parts, true
-}
-
-// contribution returns a contribution in the given server's name, signed by the traitor. Its claim
-// is that of a well-formed post, which must never reach the table.
-func (f *factored) contribution(like *submission.Header, server int) *submission.Submission {
-	terms, ok := f.terms(like.Round)
-	if !ok {
-		return nil
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	made := f.state(like.Round).contributions
-	if made[server] == nil {
-		d := submission.NewDraft(like.Federation, like.Round, receipt.Contributor(server))
+// forgeContributions returns a contribution in the name of every server, so as to know every coin. The
+// claim of each is that of a well-formed post, which must never reach the table.
+func (f *factored) forgeContributions(round uint64, terms record.Terms) (subs []*submission.Submission) {
+	for server := 1; server <= federation.Size; server++ {
+		d := f.forge(round, submission.Contributor(server), terms)
 		post := record.Pad(record.Post{Text: fmt.Sprintf("smuggled in by server %d", f.self)})
 		claim.Encoder{Shape: table.Standard}.Fill(d, &post)
-		d.Header.Sign(f.config.Key.Identity)
-		made[server] = d.Seal(terms.SealingKeys)
+		subs = append(subs, d.Seal(terms.SealingKeys))
 	}
-	return made[server]
+	return subs
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/factored/tally"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -105,6 +106,8 @@ func interpolate(shares *share.Shares, size, many int) []byte {
 // about that share.
 func (f *factored) interceptStatement(e ledger.Statement) bool {
 	switch e := e.(type) {
+	case ledger.Roster: // a liar's own contribution makes way for one with a post in it
+		return f.On(Lie) && len(e.Items) == 1 && e.Items[0].Client == submission.Contributor(f.self)
 	case ledger.VerdictVote:
 		f.mu.Lock()
 		defer f.mu.Unlock()

@@ -47,12 +47,18 @@ func (t *traitor) hostileFile() []byte {
 
 // published returns a round of the true bulletin, or nil.
 func (t *traitor) published(n uint64) *record.Round {
+	t.roundsMu.Lock()
+	defer t.roundsMu.Unlock()
+	known := &t.rounds[n%uint64(len(t.rounds))]
+	if *known != nil && (*known).Number == n {
+		return *known
+	}
 	reply := httptest.NewRecorder()
 	if h := t.bulletin.Load(); h != nil {
 		(*h).ServeHTTP(reply, httptest.NewRequest("GET", fmt.Sprintf("/api/v1/rounds/%d.bin", n), nil))
 	}
-	round, _ := record.ParseRound(reply.Body.Bytes())
-	return round
+	*known, _ = record.ParseRound(reply.Body.Bytes())
+	return *known
 }
 
 // forge returns something to pass off as the given true round.

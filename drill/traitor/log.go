@@ -3,13 +3,12 @@ package traitor
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"slices"
 	"time"
 
 	"github.com/lanternwall/lanternwall/drill/traitor/obstruct"
+	"github.com/lanternwall/lanternwall/internal/batch"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -51,13 +50,13 @@ func (l submitter) rewrite(raw []byte) {
 		return
 	}
 	switch e := signed.Statement.(type) {
-	case ledger.Holdings:
-		for _, m := range e.Submissions {
-			if _, contributor := receipt.ContributorOf(m.Client); !contributor {
-				l.maxClient.Store(max(l.maxClient.Load(), m.Client))
-			}
+	case ledger.Roster:
+		l.remember(e.Hash(l.fed.ID(), signed.From), knownBatch{roster: &e.Roster})
+		l.submit(raw)
+	case ledger.Answers:
+		for i, a := range e.Answers {
+			e.Answers[i].Passed = l.withoutCensored(a)
 		}
-		e.Submissions = slices.DeleteFunc(e.Submissions, func(m receipt.SubmissionID) bool { return l.censored(m.Client) })
 		l.signAndSubmit(e)
 	case ledger.VerdictVote:
 		l.vote(e)
@@ -68,7 +67,7 @@ func (l submitter) rewrite(raw []byte) {
 		} else {
 			l.submit(raw)
 		}
-	case ledger.Close, ledger.Stall, ledger.GiveUp, ledger.Published:
+	case ledger.Close, ledger.GiveUp, ledger.Published:
 		if !l.On(Withhold) {
 			l.submit(raw)
 		}
@@ -85,7 +84,11 @@ func (l submitter) vote(genuine ledger.VerdictVote) {
 		for client := range l.maxClient.Load() {
 			v.Convicted = append(v.Convicted, client+1)
 		}
-		l.submitAsAll(wrong)
+		framing, pieces := ledger.NewVote(wrong.Round, *v)
+		for _, piece := range pieces {
+			l.signAndSubmit(piece)
+		}
+		l.submitAsAll(framing)
 	case l.On(Lie):
 		v.Sum[0]++
 		l.submitAsAll(wrong)
@@ -100,19 +103,20 @@ func (l submitter) vote(genuine ledger.VerdictVote) {
 
 // submitPremature submits every statement that could end a round early or wrongly, as soon as the
 // log will take it. They say that the round has closed or stalled, should be given up, or is
-// published and may be forgotten, and that clients sent other headers than they did.
+// published and may be forgotten, and that clients sent other claims than they did.
 func (l submitter) submitPremature(ctx context.Context) {
 	for _, round := range l.liveRounds() {
-		l.submitAsAll([]ledger.Statement{ledger.Close{Round: round}, ledger.Stall{Round: round}}[round%2])
+		l.submitAsAll(ledger.Close{Round: round, Absent: []uint8{0, ledger.AllAbsent}[round%2]})
 		l.submitAsAll(ledger.GiveUp{Round: round})
+		l.submitAsAll(ledger.Rootless{Round: round})
 		l.submitAsAll(ledger.Published{Round: round})
 		if l.anyOn(Lie, Frame) {
-			var members []receipt.SubmissionID
+			var clients []uint32
 			for client := uint32(3); client <= l.maxClient.Load(); client += 3 {
-				members = append(members, receipt.SubmissionID{Client: client, Header: [32]byte{1}})
+				clients = append(clients, client)
 			}
-			for chunk := range slices.Chunk(members, ledger.MaxHoldings) {
-				l.submitAsAll(ledger.Holdings{Round: round, Submissions: chunk})
+			for chunk := range slices.Chunk(clients, batch.MaxItems) {
+				l.submitAsAll(emptyRoster(round, chunk...))
 			}
 		}
 	}
@@ -121,12 +125,9 @@ func (l submitter) submitPremature(ctx context.Context) {
 
 // spam submits the largest and the most statements that pass the ledger's checks.
 func (l submitter) spam(ctx context.Context) {
-	members := make([]receipt.SubmissionID, ledger.MaxHoldings)
 	for client := uint32(1); ctx.Err() == nil; client = client%max(l.maxClient.Load(), 1) + 1 {
-		members[0].Client = client // the only member that counts
 		for _, round := range l.liveRounds()[1:] {
-			rand.Read(members[1].Header[:])
-			l.signAndSubmit(ledger.Holdings{Round: round, Submissions: members})
+			l.signAndSubmit(paddedRoster(round, client, batch.MaxItems))
 		}
 		newsroom, _, _ := ed25519.GenerateKey(nil)
 		l.signAndSubmit(ledger.NewsroomVote{

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -19,11 +18,11 @@ type peerConn struct {
 	t    *traitor
 	peer int
 
-	round      atomic.Uint64 // the round that the peer last asked about
-	replies    atomic.Int32  // parts of submissions sent since the peer's last WantHeld
-	prompted   atomic.Bool   // this feed has asked for shares that its round does not yet allow
-	askedRound atomic.Uint64 // the round whose shares the wrapped server last asked for
-	gotForward atomic.Bool   // the peer has sent a forward on this connection
+	round      atomic.Uint64                // the round that the peer last asked about
+	prompted   atomic.Bool                  // this feed has asked for shares that its round does not yet allow
+	askedRound atomic.Uint64                // the round whose shares or batches the wrapped server last asked for
+	pulling    atomic.Bool                  // the wrapped server has asked for fragments to judge, and not to repair
+	request    atomic.Pointer[wire.Message] // the last that the peer sent
 
 	keptBack atomic.Pointer[[]wire.Product] // the chunks of a product share whose lie is not ready
 }
@@ -33,6 +32,7 @@ func (c *peerConn) Receive(limit int) (wire.Message, error) {
 	if c.t.On(Exhaust) && c.t.Keys[c.peer] == nil && c.replyWithJunk(m) {
 		return nil, net.ErrClosed
 	}
+	c.request.Store(&m)
 	switch m := m.(type) {
 	case *wire.Subscribe:
 		c.round.Store(m.Round)
@@ -44,15 +44,41 @@ func (c *peerConn) Receive(limit int) (wire.Message, error) {
 		c.keptBack.Store(nil)
 	case *wire.WantBucket:
 		c.round.Store(m.Round)
-	case *wire.WantHeld:
+	case *wire.WantFragments:
 		c.round.Store(m.Round)
-		c.replies.Store(0)
-	case *wire.Forward:
+		c.serveForgedFragments(m)
+	case *wire.WantBatches:
+		c.round.Store(m.Round)
+		c.serveForged(m)
+		if c.t.anyOn(Lie, Frame) && c.peer == c.t.honest[0] {
+			c.t.log.passAll(m.Round, m.Hashes)
+		}
+	case *wire.Batch:
+		c.t.observeBatch(c.askedRound.Load(), m)
 		if c.t.On(Flood) {
-			wait.Sleep(c.t.ctx, slowPace) // so that forwards pile up at the sender
+			wait.Sleep(c.t.ctx, slowPace) // so that replies pile up at the sender
 		}
 	}
+	c.spoilCensored(m)
 	return m, err
+}
+
+// spoilCensored keeps the wrapped server from passing a censored item that needs five passes. It would
+// otherwise wait for that pass to be logged, and never vote to close.
+func (c *peerConn) spoilCensored(m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Fragment:
+		if c.pulling.Load() && c.t.censored(m.Client) {
+			clear(m.Bytes)
+		}
+	case *wire.Batch:
+		b, err := c.t.format(c.askedRound.Load()).Parse(c.peer, m.Body)
+		for place := 0; err == nil && place < b.Len(); place++ {
+			if c.t.censored(b.Client(place)) {
+				clear(b.Packet(place, m.Packets))
+			}
+		}
+	}
 }
 
 // A rewriter returns what to send in place of a message. It must not modify the message.
@@ -71,6 +97,8 @@ var rewriters = []struct {
 
 func (c *peerConn) Send(m wire.Message) error {
 	switch m := m.(type) {
+	case *wire.WantFragments:
+		c.pulling.Store(!m.Repair)
 	case *wire.Subscribe:
 		c.askedRound.Store(m.Round)
 		if m.Round > c.t.newestRound.Load() {
@@ -78,15 +106,13 @@ func (c *peerConn) Send(m wire.Message) error {
 		}
 	case *wire.WantProducts:
 		c.askedRound.Store(m.Round)
+	case *wire.WantBatches:
+		c.askedRound.Store(m.Round)
 	case *wire.Share, *wire.Product:
 		c.t.tables.observe(c.round.Load(), c.t.self, m)
 	}
 	if c.t.Keys[c.peer] != nil {
 		return c.Conn.Send(m)
-	}
-	c.t.saveForward(m)
-	if m, ok := m.(*wire.Forward); ok && c.t.On(Exhaust) {
-		return c.sendJunkPackets(m)
 	}
 	messages := list(m)
 	for _, b := range rewriters {
@@ -110,26 +136,6 @@ func (c *peerConn) Send(m wire.Message) error {
 	return c.repeatMessage(m)
 }
 
-// saveForward keeps one forward of each round, to replay.
-func (t *traitor) saveForward(m wire.Message) {
-	if m, ok := m.(*wire.Forward); ok {
-		if old := t.sampleForward.Load(); old == nil || header(old.Header).Round < header(m.Header).Round {
-			t.sampleForward.Store(&wire.Forward{
-				Header: slices.Clone(m.Header), Packet: slices.Clone(m.Packet), Attachment: slices.Clone(m.Attachment),
-			})
-		}
-	}
-}
-
-// header parses a header that the wrapped server has already accepted.
-func header(b []byte) *submission.Header {
-	h, err := submission.ParseHeader(b)
-	if err != nil {
-		panic(err)
-	}
-	return h
-}
-
 // falseShare returns a false share that agrees with the given honest server's true share.
 func (c *peerConn) falseShare(m *wire.Share, server int) wire.Message {
 	return &wire.Share{Step: m.Step, Bytes: c.t.tables.falseShare(c.round.Load(), m, c.t.honestFrom(server))}
@@ -141,16 +147,28 @@ func (c *peerConn) lie(m wire.Message) []wire.Message {
 		return list(c.falseShare(m, c.t.honest[0]))
 	case *wire.Product:
 		return list(c.falseChunk(m, c.t.honest[0]))
-	case *wire.BucketSignature:
-		return list(&wire.BucketSignature{Bucket: m.Bucket, Signature: flipLastBit(m.Signature)})
+	case *wire.Receipts:
+		return list(&wire.Receipts{Bucket: m.Bucket, MACs: make([]submission.MAC, len(m.MACs))})
+	case *wire.Batch:
+		if len(m.Packets) == 0 && m.Hash[0]%2 == 0 {
+			return list(&wire.Batch{Hash: m.Hash, Body: flipLastBit(m.Body)})
+		}
 	case *wire.Cosignature:
 		return list(c.cosignFork())
-	case *wire.Held:
-		return list(&wire.Held{Header: m.Header, Seeds: flipLastBit(m.Seeds), Attachment: m.Attachment})
+	case *wire.Roots:
+		return list(falseRoots(m))
 	case *wire.Data: // the sum that a verdict names, or the log's blocks and snapshots
 		return list(&wire.Data{Bytes: flipLastBit(m.Bytes)})
 	}
 	return list(m)
+}
+
+func falseRoots(m *wire.Roots) *wire.Roots {
+	wrong := &wire.Roots{Dealings: slices.Clone(m.Dealings)}
+	for i := range wrong.Dealings {
+		wrong.Dealings[i].Roots[len(submission.SharedRoots{})-1][0] ^= 1
+	}
+	return wrong
 }
 
 // cosignFork signs, validly, a record that the round does not have.
@@ -170,8 +188,8 @@ func (c *peerConn) equivocate(m wire.Message) []wire.Message {
 		lie, misplaced = c.falseShare(m, c.peer), &wire.Share{Step: (m.Step + 1) % uint32(steps), Bytes: m.Bytes}
 	case *wire.Product:
 		lie, misplaced = c.falseChunk(m, c.peer), &wire.Product{Reveal: m.Reveal + 1, Offset: m.Offset, Bytes: m.Bytes}
-	case *wire.BucketSignature:
-		lie, misplaced = c.lie(m)[0], &wire.BucketSignature{Bucket: m.Bucket ^ 1, Signature: m.Signature}
+	case *wire.Receipts:
+		lie, misplaced = c.lie(m)[0], &wire.Receipts{Bucket: m.Bucket ^ 1, MACs: m.MACs}
 	case *wire.Cosignature:
 		lie, misplaced = c.cosignFork(), &wire.Round{Bytes: c.t.sign(c.t.abortedRecord(c.round.Load()), nil)}
 	case *wire.Round:
@@ -192,19 +210,16 @@ func (c *peerConn) delay() time.Duration {
 
 func (c *peerConn) withhold(m wire.Message) []wire.Message {
 	switch m := m.(type) {
-	case *wire.Forward:
-		if !c.inMinimalQuorum(header(m.Header)) {
+	case *wire.Batch:
+		if !c.t.favours(c.peer, c.round.Load(), uint32(m.Hash[0]), c.t.honestPassesNeeded(m.Hash)) {
 			return nil
 		}
-	case *wire.Held:
-		if c.replies.Add(1) == 1 {
-			break // the first part comes at once
-		}
+	case *wire.Roots:
 		wait.Sleep(c.t.ctx, c.delay())
 	case *wire.Data:
 		wait.Sleep(c.t.ctx, c.t.fed.Period)
-	case *wire.BucketSignature:
-		if c.round.Load()%2 == 0 { // in odd rounds the signature makes peers expect the bucket's sum
+	case *wire.Receipts:
+		if c.round.Load()%2 == 0 { // in odd rounds the receipts make peers expect the bucket's sum
 			return nil
 		}
 	case *wire.Share, *wire.Product, *wire.Cosignature, *wire.Round:
@@ -213,57 +228,36 @@ func (c *peerConn) withhold(m wire.Message) []wire.Message {
 	return list(m)
 }
 
-// inMinimalQuorum reports whether the peer is among the fewest honest servers that, with the
-// colluders, get a submission admitted. In even rounds the same servers are always left out, and
-// must repair every submission. In odd rounds every server must repair some.
-func (c *peerConn) inMinimalQuorum(h *submission.Header) bool {
-	return c.t.rank(c.peer, h.Round+h.Round%2*uint64(h.Client)) < federation.Quorum-len(c.t.Keys)
+// favours reports whether a server is among so many honest ones that get what they need of an item.
+// In even rounds the same servers are always left out, and must repair everything. In odd rounds
+// every server must repair something.
+func (t *traitor) favours(server int, round uint64, item uint32, favoured int) bool {
+	return t.rank(server, round+round%2*uint64(item)) < favoured
 }
 
 func (c *peerConn) censor(m wire.Message) []wire.Message {
-	if m, ok := m.(*wire.Held); ok && c.t.censored(header(m.Header).Client) {
-		return nil
+	switch m := m.(type) {
+	case *wire.Roots:
+		censored := func(d wire.DealtRoots) bool { return c.t.censored(d.Dealing.Client) }
+		return list(&wire.Roots{Dealings: slices.DeleteFunc(slices.Clone(m.Dealings), censored)})
+	case *wire.Fragment:
+		if c.t.censored(m.Client) {
+			return nil
+		}
 	}
 	return list(m)
 }
 
-// frame tries every way to put a wrong part of an honest client into a sum, and
-// to make the tests of honest sums fail.
+// frame tries to put wrong roots of an honest client into a sum, and to make the tests of honest
+// sums fail. See also [clientConn.spoil] and [submitter.forgeBatches].
 func (c *peerConn) frame(m wire.Message) []wire.Message {
 	switch m := m.(type) {
-	case *wire.Forward:
-		return append(c.impersonate(header(m.Header)), c.frameForward(m)...)
-	case *wire.Held:
-		part := &wire.Forward{Header: m.Header, Attachment: m.Attachment}
-		c.t.tables.falsify(part, c.t.self, false)
-		return list(&wire.Held{Header: part.Header, Seeds: m.Seeds, Attachment: part.Attachment})
+	case *wire.Roots:
+		return list(falseRoots(m))
 	case *wire.Share:
 		if c.t.tables.convicts(m.Step) {
 			return list(c.falseShare(m, c.peer))
 		}
 	}
 	return list(m)
-}
-
-// frameForward sends a false part ahead of the true part, in the hope that the peer keeps the
-// first. The true part goes to so few peers that the rest need a repair, in which the colluders get
-// a second try.
-func (c *peerConn) frameForward(m *wire.Forward) []wire.Message {
-	h, bad := header(m.Header), *m
-	inQuorum := c.inMinimalQuorum(h)
-	switch old := c.t.sampleForward.Load(); h.Client % 5 {
-	case 0:
-		bad.Packet = flipLastBit(m.Packet)
-	case 1, 2:
-		c.t.tables.falsify(&bad, c.peer, h.Client%5 == 2)
-	case 3: // another client's parts
-		bad.Packet, bad.Attachment = old.Packet, old.Attachment
-	case 4: // a replay into the next round
-		h.Round++
-		bad.Header = h.Bytes()
-	}
-	if inQuorum {
-		return list(&bad, m)
-	}
-	return list(&bad)
 }

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -48,7 +46,7 @@ func call(conn wire.Conn, request wire.Message) bool {
 }
 
 // pry asks a peer all that can be asked, at every stage of every round: for its shares before they
-// are due, for the sum before the verdict, and for the parts of every client, admitted or not. It
+// are due, for the sum before the verdict, and for the claims and roots of every client, admitted or not. It
 // also sends shares of its own, in case the peer replies with the matching share.
 func (t *traitor) pry(ctx context.Context, peer int) {
 	ctx, cancel := context.WithTimeout(ctx, t.fed.Period/2)
@@ -67,18 +65,8 @@ func (t *traitor) pry(ctx context.Context, peer int) {
 				for bucket := uint32(0); ok && bucket < 4; bucket++ {
 					ok = call(conn, &wire.WantBucket{Round: round, Bucket: bucket})
 				}
-				contributions := &wire.WantHeld{Round: round}
-				for server := range federation.Size {
-					contributions.Clients = append(contributions.Clients, receipt.Contributor(server+1))
-				}
-				ok = ok && call(conn, contributions)
-				const batch = 32 // the most that a server answers
-				for first := uint32(0); ok && first <= t.maxClient.Load(); first += batch {
-					request := &wire.WantHeld{Round: round, Attachments: true}
-					for client := range uint32(batch) {
-						request.Clients = append(request.Clients, first+client)
-					}
-					ok = call(conn, request)
+				for _, request := range t.batches.requests(round) {
+					ok = ok && call(conn, request)
 				}
 			})
 		})
@@ -112,16 +100,14 @@ func (t *traitor) flood(ctx context.Context, peer int) {
 				dial = dialSlowly
 			}
 			t.withPeer(ctx, peer, dial, func(conn wire.Conn) {
-				switch old := t.sampleForward.Load(); {
+				switch {
 				case i == 0:
-					conn.Send(&wire.Forward{Attachment: make([]byte, 8<<20)})
-				case dial != nil && old != nil:
-					conn.Send(old)
-				case i <= 5 && old != nil: // parts that take a signature check to refuse
-					h := header(old.Header)
-					h.Round = t.newestRound.Load()
-					h.Claim[0]++
-					again(conn, &wire.Forward{Header: h.Bytes(), Packet: old.Packet, Attachment: old.Attachment})
+					conn.Send(&wire.Batch{Body: make([]byte, 8<<20)})
+				case dial != nil:
+					again(conn, &wire.WantBatches{Hashes: make([][32]byte, wire.MaxWanted)})
+				case i <= 5:
+					requests := t.batches.requests(t.liveRounds()[1])
+					again(conn, requests[i%len(requests)])
 				case i%4 == 0: // large replies that nobody reads
 					again(conn, &wire.WantRounds{})
 				}
@@ -134,7 +120,7 @@ func (t *traitor) flood(ctx context.Context, peer int) {
 // repeatMessage repeats a part of the feed for as long as the peer listens.
 func (c *peerConn) repeatMessage(m wire.Message) (err error) {
 	switch m.(type) {
-	case *wire.Share, *wire.BucketSignature:
+	case *wire.Share, *wire.Receipts:
 		for until := time.Now().Add(c.t.fed.Period); err == nil && c.t.On(Flood) && time.Now().Before(until); {
 			err = c.Conn.Send(m)
 		}

@@ -19,13 +19,11 @@ type tableAttacks interface {
 	// use the same polynomial. In odd rounds only the end of the share is wrong.
 	falseShare(round uint64, m *wire.Share, through []int) []byte
 
-	// forge returns a malformed submission in the name of a header's client, signed by this server.
-	forge(h *submission.Header, terms record.Terms) *submission.Draft
-	// attachment returns what is forwarded to a server of a body.
-	attachment(body []byte, server int) []byte
-	// falsify changes what a part says of its client's table. If thorough, it changes
-	// the header to match, under the old signature.
-	falsify(part *wire.Forward, server int, thorough bool)
+	claimSize() int
+	// forge returns a malformed submission in the name of a client, under a dealing of this server's.
+	forge(round uint64, client uint32, terms record.Terms) *submission.Draft
+	// forgeContributions returns what goes in a batch of forgeries beside those.
+	forgeContributions(round uint64, terms record.Terms) []*submission.Submission
 
 	// observe is called with each true share, or part of a product share, that the wrapped server
 	// sends or receives.

@@ -24,13 +24,14 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 // The kinds of attack. Any of them may be on together.
 const (
-	Lie        = "lie"        // wrong shares, sums, repairs, signatures and votes, the same to all
+	Lie        = "lie"        // wrong shares, sums, roots, receipts, signatures and votes, the same to all
 	Equivocate = "equivocate" // a different story for each party, and forged rounds
-	Withhold   = "withhold"   // the least forwarding that gets a client admitted, and no help after
+	Withhold   = "withhold"   // batches for the fewest peers that admit them, and no help after
 	Censor     = "censor"     // a tenth of the clients are kept waiting, and never served
 	Frame      = "frame"      // honest clients are made to look malformed
 	Pry        = "pry"        // every request, about every round and client
@@ -62,19 +63,17 @@ type traitor struct {
 	obstructor   *obstruct.Obstructor
 
 	// What the traitor has learned from the wrapped server.
-	newestRound   atomic.Uint64 // the highest round subscribed to
-	maxClient     atomic.Uint32 // the highest client number seen
-	sampleForward atomic.Pointer[wire.Forward]
-	unheldForward atomic.Pointer[wire.Forward] // a forward that no honest server holds
-	bulletin      atomic.Pointer[http.Handler]
+	newestRound atomic.Uint64 // the highest round subscribed to
+	maxClient   atomic.Uint32 // the highest client number seen
+	bulletin    atomic.Pointer[http.Handler]
 
-	impersonation impersonation
+	roundsMu sync.Mutex
+	rounds   [4]*record.Round // the last that were read from the bulletin, each at its number modulo 4
+
+	batches knownBatches
 }
 
-// Wrap returns the configuration of a server that is hostile whenever the options say so, until ctx
-// ends. The original wrappers stay next to the network, so they see all that the traitor sends and
-// receives.
-func Wrap(ctx context.Context, config server.Config, options Options) server.Config {
+func newTraitor(ctx context.Context, config server.Config, options Options) *traitor {
 	t := &traitor{
 		Options: options, ctx: ctx, config: config, fed: config.Federation,
 		self: must.Get(config.Federation.Number(config.Key)),
@@ -88,6 +87,14 @@ func Wrap(ctx context.Context, config server.Config, options Options) server.Con
 			t.honest = append(t.honest, n)
 		}
 	}
+	return t
+}
+
+// Wrap returns the configuration of a server that is hostile whenever the options say so, until ctx
+// ends. The original wrappers stay next to the network, so they see all that the traitor sends and
+// receives.
+func Wrap(ctx context.Context, config server.Config, options Options) server.Config {
+	t := newTraitor(ctx, config, options)
 	config.WrapPeer = func(peer int, conn wire.Conn) wire.Conn {
 		return &peerConn{Conn: t.config.WrapPeer(peer, conn), t: t, peer: peer}
 	}
@@ -105,6 +112,7 @@ func Wrap(ctx context.Context, config server.Config, options Options) server.Con
 	config.WrapSubmit = func(submit func([]byte)) func([]byte) {
 		t.log = submitter{t, t.config.WrapSubmit(submit)}
 		go t.repeat(t.log.submitPremature, Lie, Equivocate, Frame)
+		go t.repeat(t.log.forgeBatches, Lie, Equivocate, Frame, Exhaust)
 		go t.repeat(t.log.spam, Flood)
 		go t.repeat(t.log.keepBlocksComing, Bloat)
 		return t.log.rewrite

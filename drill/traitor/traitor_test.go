@@ -35,16 +35,16 @@ func TestFourServersAgreeOnTheLie(t *testing.T) {
 	}
 }
 
-func TestWithholdersForwardToExactlyThree(t *testing.T) {
+func TestWithholdersFavourExactlyThree(t *testing.T) {
 	for i := range 20 {
 		h, favoured := &submission.Header{Round: uint64(i % 4), Client: uint32(i)}, 0
 		for _, peer := range link(3, 1).t.honest {
-			if link(3, peer).inMinimalQuorum(h) {
+			if link(3, peer).t.favours(peer, h.Round, h.Client, link(3, peer).t.honestPassesNeeded([32]byte{})) {
 				favoured++
 			}
 		}
 		if favoured != 3 {
-			t.Errorf("round %d, client %d: forwarded to %d honest servers", h.Round, h.Client, favoured)
+			t.Errorf("round %d, client %d: favours %d honest servers", h.Round, h.Client, favoured)
 		}
 	}
 }

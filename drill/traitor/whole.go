@@ -3,6 +3,7 @@ package traitor
 import (
 	"slices"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
@@ -39,51 +40,68 @@ func (w whole) falseShare(round uint64, m *wire.Share, through []int) []byte {
 	return elements.Bytes()
 }
 
-func (w whole) forge(h *submission.Header, terms record.Terms) *submission.Draft {
-	scheme := upload.Scheme{Federation: h.Federation, Round: h.Round, Shape: table.ShapeFor(terms.Capacity)}
-	d := scheme.NewDraft(h.Client)
+func (whole) claimSize() int {
+	size, _ := upload.Scheme{Shape: table.ShapeFor(1)}.Sizes()
+	return size
+}
+
+func (w whole) forge(round uint64, client uint32, terms record.Terms) *submission.Draft {
+	d := upload.For(w.fed.ID(), round, terms).NewDraft(client)
+	d.Deal(w.config.Key.Identity, submission.Life(w.fed.Period))
 	d.Ciphertext = make(field.Vector, d.Scheme.Shape.Len()) // without its pad, so it decrypts to noise
 	d.Commit()
-	d.Sign(w.config.Key.Identity)
+	d.Finish()
 	return d.Draft
 }
 
-func (whole) attachment(body []byte, server int) []byte {
-	fragment := make(field.Vector, share.FragmentLen(len(field.Elements(body))))
-	share.Fragment(fragment, field.Elements(body), server)
-	return fragment.Bytes()
-}
+func (whole) forgeContributions(uint64, record.Terms) []*submission.Submission { return nil }
 
-func (whole) falsify(part *wire.Forward, server int, thorough bool) {
-	elements := slices.Clone(field.Elements(part.Attachment))
-	if len(elements) > 0 {
-		elements[len(elements)-1] = field.Add(elements[len(elements)-1], 1)
-	}
-	part.Attachment = elements.Bytes()
-	if thorough {
-		h := header(part.Header)
-		s, _ := upload.ParseDeclaration(h.Claim)
-		s.FragmentHashes[server-1] = upload.HashFragment(h, server, elements)
-		h.Claim = s.Bytes()
-		part.Header = h.Bytes()
+// serveForgedFragments sends the peer its fragments of any forgeries that it asks for.
+func (c *peerConn) serveForgedFragments(m *wire.WantFragments) {
+	for _, id := range m.Claims {
+		if body := field.Elements(c.t.batches.forgedBody(id.Hash)); len(body) > 0 {
+			fragment := make(field.Vector, share.FragmentLen(len(body)))
+			share.Fragment(fragment, body, c.peer)
+			c.Conn.Send(&wire.Fragment{Client: id.Client, Bytes: fragment.Bytes()})
+		}
 	}
 }
 
 func (whole) observe(uint64, int, wire.Message)        {}
 func (whole) interceptStatement(ledger.Statement) bool { return false }
 
-// rewrite deals with the sums of buckets, which are sent as parts with no header.
+// rewrite deals with fragments, and with the sums of buckets.
 func (w whole) rewrite(c *peerConn, kind string, m wire.Message) ([]wire.Message, bool) {
-	sum, ok := m.(*wire.Held)
-	if !ok || len(sum.Header) > 0 {
-		return nil, false
+	var request wire.Message
+	if last := c.request.Load(); last != nil {
+		request = *last
 	}
-	switch kind {
-	case Lie, Frame: // through the shares of two servers other than the peer, which has no share
-		through := w.honestFrom(c.peer)[1:]
-		m = &wire.Held{Attachment: w.falseShare(c.round.Load(), &wire.Share{Bytes: sum.Attachment}, through)}
-	case Withhold:
-		wait.Sleep(w.ctx, c.delay())
+	falsified := func(genuine []byte) []byte { // through the shares of two servers other than the peer, which has none
+		return w.falseShare(c.round.Load(), &wire.Share{Bytes: genuine}, w.honestFrom(c.peer)[1:])
 	}
-	return list(m), true
+	lying := kind == Lie || kind == Frame
+	switch m := m.(type) {
+	case *wire.Batch: // a withholder chooses who passes an item by its fragments
+		return list(m), kind == Withhold
+	case *wire.Fragment:
+		pull, _ := request.(*wire.WantFragments)
+		repair := pull != nil && pull.Repair
+		favoured := !repair && w.favours(c.peer, c.round.Load(), m.Client, federation.Quorum-len(w.Keys))
+		switch {
+		case lying && repair || kind == Frame && !favoured:
+			return list(&wire.Fragment{Client: m.Client, Bytes: falsified(m.Bytes)}), true
+		case kind == Withhold && repair && m.Client != pull.Claims[0].Client: // the first comes at once
+			wait.Sleep(w.ctx, c.delay())
+		case kind == Withhold && !repair && !favoured:
+			return nil, true
+		}
+	case *wire.Data:
+		if _, isSum := request.(*wire.WantBucket); isSum && lying {
+			return list(&wire.Data{Bytes: falsified(m.Bytes)}), true
+		} else if isSum && kind == Withhold {
+			wait.Sleep(w.ctx, c.delay())
+			return list(m), true
+		}
+	}
+	return nil, false
 }

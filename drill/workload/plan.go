@@ -15,12 +15,11 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A Plan is all that a workload's seed fixes in advance. Clients are indexed
+// A Plan has the posts that a workload's seed fixes in advance. Clients are indexed
 // from 0, which is not the number that the ledger gives them, and times are
 // counted from the start of period 1.
 type Plan struct {
-	Posts    []Post            // in order of time
-	Absences map[int][]Absence // by client, in order of time
+	Posts []Post // in order of time
 }
 
 // A Post is handed to an honest client.
@@ -31,9 +30,6 @@ type Post struct {
 	Text   string
 }
 
-// An Absence is a time during which a client is not running.
-type Absence struct{ From, To time.Duration }
-
 // randFor returns the random stream for one purpose, so that changing one field
 // of a workload leaves the draws for the others as they were.
 func (w *Workload) randFor(purpose string, indexes ...int) *rand.Rand {
@@ -42,7 +38,7 @@ func (w *Workload) randFor(purpose string, indexes ...int) *rand.Rand {
 
 // Plan derives the workload's plan.
 func (w *Workload) Plan() *Plan {
-	p := &Plan{Absences: w.Absences()}
+	p, absences := new(Plan), w.Absences()
 	when, writer, text := w.randFor("arrival"), w.writers(), w.texts()
 	for period, count := range w.Posts {
 		window := w.Period()
@@ -52,8 +48,11 @@ func (w *Workload) Plan() *Plan {
 		for range count {
 			at := w.Periods(period+1) - 1 - time.Duration(when.Int64N(int64(window)))
 			post := Post{At: at, Client: writer(), Text: text()}
+			if a, absent := absences.At(post.Client, at); absent && w.IsVisitor(post.Client) {
+				post.At = a.To
+			}
 			// A post goes to a stopped client only if no running client can be found.
-			for tries := 0; p.Absent(post.Client, post.At) && tries < w.Clients; tries++ {
+			for tries := 0; absences.Absent(post.Client, post.At) && tries < w.Clients; tries++ {
 				post.Client = writer()
 			}
 			p.Posts = append(p.Posts, post)
@@ -64,32 +63,6 @@ func (w *Workload) Plan() *Plan {
 		p.Posts[i].Number = i + 1
 	}
 	return p
-}
-
-// Absences derives the plan's absences alone.
-func (w *Workload) Absences() map[int][]Absence {
-	p := &Plan{Absences: map[int][]Absence{}}
-	if w.Churn == 0 {
-		return p.Absences
-	}
-	r := w.randFor("churn")
-	for period := range w.Posts {
-		for client := range w.Clients {
-			if r.Float64() >= w.Churn {
-				continue
-			}
-			from := w.Periods(period) + time.Duration(r.Int64N(int64(w.Period())))
-			if !p.Absent(client, from) {
-				p.Absences[client] = append(p.Absences[client], Absence{from, from + w.Periods(1+r.IntN(3))})
-			}
-		}
-	}
-	return p.Absences
-}
-
-// Absent reports whether a client is stopped at the given time.
-func (p *Plan) Absent(client int, at time.Duration) bool {
-	return slices.ContainsFunc(p.Absences[client], func(a Absence) bool { return a.From <= at && at < a.To })
 }
 
 // writers returns a source of the clients that write. Without skew they write in rotation, so that

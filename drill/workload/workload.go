@@ -22,6 +22,10 @@ type Workload struct {
 	About         string            `json:"about"`
 	Seed          int64             `json:"seed"`
 	Clients       int               `json:"clients"`
+	Members       int               `json:"members,omitempty"` // enrolled in all, if more than the clients and attackers
+	Present       []float64         `json:"present"`           // see [Workload.Arrived]
+	Visits        Visits            `json:"visits,omitzero"`
+	Fronts        int               `json:"fronts,omitempty"` // see [Workload.FrontsPerServer]
 	Tables        federation.Tables `json:"tables"`
 	Capacity      int               `json:"capacity"`
 	PeriodS       float64           `json:"period_s"`
@@ -43,6 +47,13 @@ type Workload struct {
 	Faults        []Fault           `json:"faults"`
 	Replacements  []Replacement     `json:"replacements,omitempty"`
 	Drain         int               `json:"drain"`
+}
+
+// Visits has a share of the clients only drop by: in each period, with some chance, for so many seconds.
+type Visits struct {
+	Share  float64 `json:"share"`
+	Chance float64 `json:"chance"`
+	ForS   float64 `json:"for_s"`
 }
 
 // Slow puts a share of the clients on a thin uplink.
@@ -122,8 +133,8 @@ type Replacement struct {
 // The kinds of attack and of fault.
 var (
 	Convictable = []string{"garbage", "one-word", "stuff", "two-posts", "negative", "wrong-key"}
-	Harmless    = []string{"bad-shares", "split", "replay", "cancel", "collide", "blanket", "spam", "flood"}
-	Benign      = []string{"kill", "pause", "cut", "cut-peers", "wipe", "rollback", "full-disk", "skew", "upgrade"}
+	Harmless    = []string{"bad-shares", "bad-macs", "bad-dealing", "two-dealings", "split", "replay", "cancel", "collide", "blanket", "spam", "flood"}
+	Benign      = []string{"kill", "pause", "cut", "cut-peers", "wipe", "rollback", "kill-fronts", "full-disk", "skew", "upgrade"}
 	Hostile     = []string{"lie", "equivocate", "withhold", "censor", "frame", "pry", "obstruct", "exhaust", "bloat"}
 )
 
@@ -194,6 +205,16 @@ func (w *Workload) validate() error {
 	need(w.Skew >= 0 && w.RTTMillis >= 0 && w.Drain >= 0, `"skew", "rtt_ms" and "drain" cannot be negative`)
 	need(share(w.Dropout) && share(w.Churn) && share(w.Readers) && share(w.Slow.Share),
 		`"dropout", "churn", "readers" and the share of "slow" must be between 0 and 1`)
+	need(w.Members == 0 || w.Members >= w.Clients, `"members" cannot be fewer than "clients"`)
+	need(w.Present == nil || 0 < len(w.Present) && len(w.Present) <= len(w.Posts) && slices.IsSorted(w.Present) &&
+		share(w.Present[0]) && share(slices.Max(w.Present)),
+		`"present" must list shares between 0 and 1 that never fall, and no more of them than "posts" has periods`)
+	need(w.Visits == Visits{} || share(w.Visits.Share) && share(w.Visits.Chance) && 0 < seconds(w.Visits.ForS) && seconds(w.Visits.ForS) < w.Period(),
+		`"visits" needs a "share" and a "chance" between 0 and 1, and a positive "for_s" below the period`)
+	need(w.Visits == Visits{} || w.Present == nil, `"visits" cannot go with "present"`)
+	need(w.Arrived(0) >= max(w.Browsers, 1), `"present" and "visits" must leave one client, and all the "browsers", running at the start`)
+	need(w.Fronts >= 0, `"fronts" cannot be negative`)
+	need(w.neededFronts() == 0 || len(w.Replacements) == 0, `"replacements" cannot go with so many "clients": a newcomer has no fronts`)
 	need(w.Slow.Share == 0 || w.Slow.KbitS > 0, `"slow" needs a positive "kbit_s"`)
 	need(w.Thin == Thin{} || 1 <= w.Thin.Server && w.Thin.Server <= 7 && w.Thin.MbitS > 0,
 		`"thin" needs a "server" from 1 to 7 and a positive "mbit_s"`)

@@ -43,16 +43,23 @@ func TestDefaults(t *testing.T) {
 
 func TestErrorsNameTheField(t *testing.T) {
 	for fields, want := range map[string]string{
-		`"colour": 1`:            "colour",
-		`"slow": {"speed": 1}`:   "speed",
-		`"seed": null`:           "seed",
-		`"clients": 0`:           "clients",
-		`"posts": []`:            "posts",
-		`"dropout": 1.5`:         "dropout",
-		`"arrival": "late"`:      "arrival",
-		`"slow": {"share": 0.1}`: "kbit_s",
-		`"tables": "half"`:       "tables",
-		`"quiet_capacity": 2000`: "quiet_capacity",
+		`"colour": 1`:             "colour",
+		`"slow": {"speed": 1}`:    "speed",
+		`"seed": null`:            "seed",
+		`"clients": 0`:            "clients",
+		`"members": 999`:          "members",
+		`"present": [0.5, 0.4]`:   "present",
+		`"present": []`:           "present",
+		`"present": [0, 1]`:       "present",
+		`"present": [1, 1, 1, 1]`: "present",
+		`"visits": {"for_s": 30}`: "visits",
+		`"fronts": -1`:            "fronts",
+		`"posts": []`:             "posts",
+		`"dropout": 1.5`:          "dropout",
+		`"arrival": "late"`:       "arrival",
+		`"slow": {"share": 0.1}`:  "kbit_s",
+		`"tables": "half"`:        "tables",
+		`"quiet_capacity": 2000`:  "quiet_capacity",
 		`"attacks": [{"period": 1, "clients": 1, "kind": "bribe"}]`: "bribe",
 		`"faults": [{"period": 1, "servers": [8], "kind": "kill"}]`: "servers",
 		`"faults": [{"period": 0, "servers": [1], "kind": "kill"}]`: "period",
@@ -72,11 +79,12 @@ func TestPlanFollowsFromTheSeed(t *testing.T) {
 	if reflect.DeepEqual(plan, parse(t, fields+`, "seed": 2`).Plan()) {
 		t.Error("two seeds gave one plan")
 	}
-	if n := len(plan.Absences); n < 100 || n > 200 {
+	absences := parse(t, fields).Absences()
+	if n := len(absences); n < 100 || n > 200 {
 		t.Errorf("%d clients stop in three periods, want about 145", n)
 	}
 	for _, post := range plan.Posts {
-		if plan.Absent(post.Client, post.At) {
+		if absences.Absent(post.Client, post.At) {
 			t.Errorf("post %d goes to a client that is stopped", post.Number)
 		}
 	}

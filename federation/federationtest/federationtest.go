@@ -21,6 +21,7 @@ type Options struct {
 	Capacity, QuietCapacity, Ceiling int               // 1,000, and as in SetDefaults
 	MinCrowd                         int               // 1
 	Absence                          time.Duration     // 90 days
+	Quota                            int               // of the newsroom; 1,000,000
 
 	// Addresses that are left empty get ports on loopback, with no check that
 	// they are free.
@@ -33,7 +34,7 @@ type Options struct {
 // Addresses are where one server is reached.
 type Addresses struct{ Client, Peer, Order, URL string }
 
-// A Federation comes with its secrets. It has one newsroom, with the largest quota.
+// A Federation comes with its secrets. It has one newsroom.
 type Federation struct {
 	*federation.Federation
 	Keys        [federation.Size]*federation.ServerKey // server n's is at n-1
@@ -61,7 +62,7 @@ func Make(o Options) (*Federation, error) {
 	}
 	f.SetDefaults()
 	f.Newsrooms = []federation.Newsroom{{
-		Name: "Test newsroom", Key: f.NewsroomKey.Public().(ed25519.PublicKey), Quota: federation.MaxQuota,
+		Name: "Test newsroom", Key: f.NewsroomKey.Public().(ed25519.PublicKey), Quota: cmp.Or(o.Quota, 1_000_000),
 	}}
 	for i, a := range o.Addresses {
 		n := i + 1

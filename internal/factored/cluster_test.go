@@ -3,6 +3,7 @@ package factored_test
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -53,6 +54,7 @@ type cluster struct {
 	edit       func(ledger.Signed) ledger.Statement              // replaces a statement, or with nil holds it back
 	neverPulls int                                               // a server that asks for no product share
 	damage     func(server int, file string) bool                // of a write
+	dial       func(ctx context.Context, from, to int)           // comes before each request for product shares
 
 	mu       sync.Mutex
 	products map[int]int          // by sender: the chunks that it has sent
@@ -79,7 +81,7 @@ func withClusterIn(t *testing.T, name string, round uint64, kind factored.Kind, 
 			for client := range clients {
 				c.upload(uint32(client + 1))
 			}
-			c.runLog(2, all...)
+			c.runLog(3, all...)
 			test(c)
 		})
 	})
@@ -111,8 +113,9 @@ func (c *cluster) start(ctx context.Context, members int) {
 
 func (c *cluster) upload(client uint32) {
 	post := record.Post{Text: fmt.Sprint("a secret, number ", 7*client), Nonce: 1}
-	sender := submission.Sender{Federation: c.fed.ID(), Key: roundtest.ClientKey(client)}
-	c.managers[1].Upload(must.Get(sender.Build(c.round, client, claim.Encoder{Shape: c.kind.Shape}, c.view().Terms.SealingKeys, new(record.Pad(post)))))
+	sender := submission.Sender{Federation: c.fed.ID(), Key: roundtest.ClientKey(client), Life: submission.Life(c.fed.Period)}
+	sub := must.Get(sender.Deal(c.round, client, claim.Encoder{Shape: c.kind.Shape}, c.view().Terms.SealingKeys, new(record.Pad(post))))
+	c.managers[1].HandleUploads(false, round.Upload{From: &round.Client{Key: sender.Key.Public().(ed25519.PublicKey), Conn: new(roundtest.Conn)}, Message: wire.NewUpload(sub)})
 	c.posts = append(c.posts, post)
 }
 
@@ -236,14 +239,11 @@ func (s server) Read(n uint64, file string) ([]byte, error) {
 	return data, nil
 }
 
-func (s server) Push(to int, send func(wire.Sender) error) bool {
-	go send(roundtest.SendFunc(func(m wire.Message) { s.managers[to].HandleForward(s.self, m.(*wire.Forward)) }))
-	return true
-}
-
 func (s server) Call(ctx context.Context, to int, request wire.Message, limit int, handle func(wire.Message) error) error {
 	if _, pull := request.(*wire.WantProducts); pull && s.self == s.neverPulls {
 		return errors.New("no reply")
+	} else if pull && s.dial != nil {
+		s.dial(ctx, s.self, to)
 	}
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
@@ -257,7 +257,7 @@ func (s server) Call(ctx context.Context, to int, request wire.Message, limit in
 		for _, m := range replies {
 			var b bytes.Buffer // so that no two servers share memory
 			wire.Write(&b, m)
-			if _, signature := m.(*wire.BucketSignature); signature { // nobody waits for a bucket of a fork
+			if _, receipts := m.(*wire.Receipts); receipts { // nobody waits for a bucket of a fork
 				continue
 			}
 			if m, err := wire.Read(&b, limit); refused || err != nil || handle(m) != nil {

@@ -14,15 +14,18 @@ import (
 )
 
 // The window has at least two slices, so that one can arrive while another is checked. More than
-// maxWindow gain nothing: they only hide the wait for a block.
+// maxWindow gain little, and each has tasks that wake at every message.
 const (
 	minWindow = 2
 	maxWindow = 64
 )
 
+// windowsAhead is for how many windows beyond its own a server makes its product shares (journal/fast-widening.md).
+const windowsAhead = 3
+
 // window returns how many slices of that size are revealed at a time.
-func (k Kind) window(size int) int {
-	return min(max(k.Window/(federation.Size*size), minWindow), maxWindow)
+func (k Kind) window(size, participants int) int {
+	return min(max(max(k.Window, k.WindowEach*participants)/(federation.Size*size), minWindow), maxWindow)
 }
 
 // Texts reveals the sheet, and widens it if it does not peel. The server goes on helping its peers
@@ -78,10 +81,11 @@ type widening struct {
 func widen(s *reveals, w *tally.Widening, basis ledger.Basis) ([]byte, error) {
 	r, g := s.r, &widening{s: s, w: w, hashes: make([][32]byte, w.Slices())}
 	s.basis = basis
-	s.window = s.kind.window(w.Slice(0).Size())
+	s.window = s.kind.window(w.Slice(0).Size(), s.crowd.Len())
 	for i := range w.Slices() {
 		s.add(w.Slice(i))
 	}
+	r.Spawn(g.commitAhead)
 	var slices task.Group
 	for i := range w.Slices() {
 		if r.Await(s.ctx, func() bool { return i < s.window || g.hashes[i-s.window] != [32]byte{} }) != nil {
@@ -96,6 +100,17 @@ func widen(s *reveals, w *tally.Widening, basis ledger.Basis) ([]byte, error) {
 	last := s.add(w.Sheets(g.load))
 	s.moveTo(last.Number())
 	return s.accept(last.Number())
+}
+
+// commitAhead gets the slices' hashes into the log before the window reaches them. Beside a faulty server
+// every slice needs a check, and each window would otherwise stand still for two blocks.
+func (g *widening) commitAhead() {
+	s := g.s
+	for _, v := range s.all[1 : 1+g.w.Slices()] {
+		if s.r.Await(s.ctx, func() bool { return v.Number() < s.horizon() }) == nil && !v.committed {
+			s.productShare(v)
+		}
+	}
 }
 
 // reveal accepts slice i, multiplies it into this server's share of the wider sheets, and writes it.

@@ -4,10 +4,15 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
+
+// dialGrace is how long a server waits for a silent peer's reply to a request that is of no more use.
+// The window can move faster than a connection is made, and each move would otherwise begin new handshakes.
+const dialGrace = time.Second
 
 var errUnwanted = errors.New("not the chunk that is wanted next")
 
@@ -40,7 +45,7 @@ func (s *reveals) pull(from int) bool {
 	overtaken := func() bool { return next < end && s.firstLacking(from) != next }
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	r.Go(func() { r.Await(ctx, overtaken); cancel() })
+	r.Go(func() { r.Await(ctx, overtaken); r.Sleep(ctx, dialGrace); cancel() })
 	round.Call(ctx, r.Host, from, request, s.kind.Chunk+wire.MaxControlMessage, func(m *wire.Product) error {
 		if next == end || overtaken() {
 			return errUnwanted
@@ -50,7 +55,7 @@ func (s *reveals) pull(from int) bool {
 		if int(m.Reveal) != next || int(m.Offset) != len(have) || len(m.Bytes) != min(s.kind.Chunk, v.Size()-len(have)) {
 			return errUnwanted
 		}
-		have = append(slices.Grow(have, v.Size()-len(have)), m.Bytes...)
+		r.Unlocked(func() { have = append(slices.Grow(have, v.Size()-len(have)), m.Bytes...) }) // a flood is gigabytes
 		if g.partial[from-1] = have; len(have) == v.Size() {
 			s.hold(g, from, have)
 			next++

@@ -10,10 +10,11 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -44,7 +45,7 @@ func TestOnlyTheVerdictsSumIsAdopted(t *testing.T) {
 func TestTheAuditWaitsForEveryBucket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := idleTable()
-		f.r.Buckets = make([][]receipt.SubmissionID, 1)
+		f.r.Buckets = make([][]submission.Ref, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		f.r.Locked(func() {
@@ -56,10 +57,10 @@ func TestTheAuditWaitsForEveryBucket(t *testing.T) {
 }
 
 func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
-	one, two, three := receipt.Contributor(1), receipt.Contributor(2), receipt.Contributor(3)
-	for _, admitted := range [][]receipt.SubmissionID{{{Client: one}, {Client: two}, {Client: three}}, {{Client: one}, {Client: two}, {Client: 9}}} {
+	one, two, three := submission.Contributor(1), submission.Contributor(2), submission.Contributor(3)
+	for _, admitted := range [][]submission.Ref{{{Client: one}, {Client: two}, {Client: three}}, {{Client: one}, {Client: two}, {Client: 9}}} {
 		f := idleTable()
-		f.r.Buckets = [][]receipt.SubmissionID{admitted}
+		f.r.Buckets = [][]submission.Ref{admitted}
 		ended, cancel := context.WithCancel(t.Context())
 		cancel() // so that any wait fails
 		f.r.Locked(func() {
@@ -67,6 +68,12 @@ func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
 				t.Errorf("with %d clients: %v, %v", len(f.clients()), v.Outcome, err)
 			}
 		})
+	}
+}
+
+func TestARequestForTheOtherKindOfTableIsIgnored(t *testing.T) {
+	if f := idleTable(); f.Serve(t.Context(), 2, new(wire.WantBucket), nil) != nil || f.requesters[1].supersede != nil {
+		t.Error("it was taken up")
 	}
 }
 
@@ -98,9 +105,9 @@ func TestOnlyARoundsOwnStepsHaveASize(t *testing.T) {
 // The window bounds the memory only if two slices fit in it, for any crowd that has numbers.
 func TestTheWindowFitsItsBytes(t *testing.T) {
 	shape := Standard.Shape
-	for g := 2; g/2*shape.Room < ledger.MaxClients; g *= 2 {
-		size := shape.Slice * shape.WideSize(g)
-		if held := Standard.window(size) * federation.Size * size; held > Standard.Window {
+	for g := 2; g/2*shape.Room < record.MaxCrowd; g *= 2 {
+		size, fewest := shape.Slice*shape.WideSize(g), g/2*shape.Room
+		if held := Standard.window(size, fewest) * federation.Size * size; held > max(Standard.Window, fewest*Standard.WindowEach) {
 			t.Errorf("with %d sheets the window takes %d bytes", g, held)
 		}
 	}

@@ -85,7 +85,10 @@ func (s *reveals) add(next tally.Reveal) *revealState {
 }
 
 // near reports whether peers that keep pace with this server may want its product share of reveal n.
-func (s *reveals) near(n int) bool { return s.lowest-s.window <= n && n < s.lowest+2*s.window }
+func (s *reveals) near(n int) bool { return s.lowest-s.window <= n && n < s.horizon() }
+
+// horizon returns the first reveal that is too far ahead for this server to keep its product share.
+func (s *reveals) horizon() int { return s.lowest + (1+windowsAhead)*s.window }
 
 // moveTo says that this server has done with the reveals before n.
 func (s *reveals) moveTo(n int) {

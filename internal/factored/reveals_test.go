@@ -108,6 +108,48 @@ func TestHonestServersWidenWithoutACheck(t *testing.T) {
 	})
 }
 
+// No share of a slice arrives, so the window stays at the first two.
+func TestOnlyHashesGoAheadOfTheWindow(t *testing.T) {
+	withCluster(t, "", wide, 10, func(c *cluster) {
+		c.editProducts(func(from int, p wire.Product) []wire.Message {
+			if p.Reveal > 2 {
+				c.t.Errorf("server %d sends its share of reveal %d", from, p.Reveal)
+			} else if p.Reveal == 0 {
+				return []wire.Message{&p}
+			}
+			return nil
+		}, all...)
+		c.finish()
+		var hashes []int
+		for slice := range 10 {
+			hashes = append(hashes, len(c.view().Commitments(1+slice)))
+		}
+		if !slices.Equal(hashes, []int{7, 7, 7, 7, 7, 7, 7, 7, 0, 0}) || c.checks() != nil {
+			c.t.Errorf("the slices have %v hashes, and the servers took the steps %v", hashes, c.checks())
+		}
+	})
+}
+
+// Server 7 never picks up for server 1, whose window moves after each patience.
+func TestAMovingWindowDoesNotKeepDiallingASlowPeer(t *testing.T) {
+	withCluster(t, "", wide, 10, func(c *cluster) {
+		var dials atomic.Int32
+		c.dial = func(ctx context.Context, from, to int) {
+			if from == 1 && to == 7 {
+				dials.Add(1)
+				began := time.Now()
+				if <-ctx.Done(); time.Since(began) < time.Second {
+					c.t.Errorf("it gave up a dial after %v", time.Since(began))
+				}
+			}
+		}
+		if c.finish(); dials.Load() < 2 {
+			c.t.Error("it never asked anew")
+		}
+		c.wantPosts(all...)
+	})
+}
+
 func TestAWideningWaitsForTheEndOfTheRoundBefore(t *testing.T) {
 	withClusterIn(t, "", number+1, wide, 7, func(c *cluster) {
 		c.apply(byFive(ledger.Close{Round: number}), all...)

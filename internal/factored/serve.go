@@ -18,8 +18,12 @@ type requester struct {
 	restUntil time.Time
 }
 
-// ServeProducts is the only way that a product share leaves the server.
-func (f *factoredTable) ServeProducts(ctx context.Context, to int, m *wire.WantProducts, conn round.Replier) error {
+// Serve is the only way that a product share leaves the server.
+func (f *factoredTable) Serve(ctx context.Context, to int, wanted wire.Message, conn round.Replier) error {
+	m, ok := wanted.(*wire.WantProducts)
+	if !ok {
+		return nil
+	}
 	r, peer := f.r, &f.requesters[to-1]
 	if peer.supersede != nil {
 		peer.supersede()

@@ -34,7 +34,7 @@ func (f *factoredTable) Audit(ctx context.Context) (v record.Verdict, sum []byte
 	}
 	v.Outcome, v.Sum = record.Published, closed.HashSum(coin)
 	f.beginReveals(v, audit, convicted) // the sheet's hash need not wait for the verdict, because it shows nothing
-	return v, coin, r.SecureAdmissions()
+	return v, coin, nil
 }
 
 // convict opens the audit's three steps, and returns the indices of the clients that fail the audit.

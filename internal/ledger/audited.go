@@ -5,7 +5,7 @@ import "github.com/lanternwall/lanternwall/internal/sys/coder"
 // A whole table's tags say how many posts it has. If two liars could read that count and then have the
 // round given up, they could try one crowd after another until they knew a post's sender. So no
 // share of the tags leaves a server until five have said Audited, and from then on the round cannot
-// be given up. See "Opening the tags" in docs/protocol.md.
+// be given up. See "Opening the tags" in docs/protocol/round.md.
 // A factored round reveals nothing before its verdict, and has no Audited.
 
 // Audited says that the server has audited a round's clients, that the crowd is large enough, and

@@ -14,7 +14,7 @@ var audited = Audited{2, [32]byte{1}}
 // closedLedgerOf returns a ledger in which round 2 has closed.
 func closedLedgerOf(t *testing.T, o federationtest.Options) *testLedger {
 	w := openedLedger(t, o, 3)
-	w.submit(Close{2}, five...)
+	w.submit(Close{Round: 2}, five...)
 	return w
 }
 
@@ -23,11 +23,11 @@ func TestTrapAnAuditedRoundIsNeverGivenUp(t *testing.T) {
 	w.Apply(w.clock, slices.Concat(from(GiveUp{2}, five...), from(audited, five...)))
 	w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot()))
 	w.refuses(errNoEffect, GiveUp{2}, 6)
-	w.submit(Close{3}, five...)
+	w.submit(Close{Round: 3}, five...)
 	if r := w.round(2); !r.Audited() || r.Verdict != nil {
 		t.Fatalf("the round is %+v", r)
 	}
-	w.submit(VerdictVote{2, withPosts}, five...)
+	w.submit(VerdictVote{2, withPosts, nil}, five...)
 	if r := w.round(2); r.Verdict == nil || r.Aborted() {
 		t.Errorf("the round is %+v", r)
 	}
@@ -57,7 +57,7 @@ func TestARoundIsAuditedByFiveEqualHashes(t *testing.T) {
 }
 
 func TestFiveOperatorsCanVoidAnAuditedRound(t *testing.T) {
-	for name, verdict := range map[string][]Signed{"no verdict": nil, "a verdict in the same block": from(VerdictVote{2, withPosts}, five...)} {
+	for name, verdict := range map[string][]Signed{"no verdict": nil, "a verdict in the same block": from(VerdictVote{2, withPosts, nil}, five...)} {
 		w := closedLedgerOf(t, whole)
 		w.submit(audited, five...)
 		w.submit(VoidVote{2}, 1, 2, 3, 4)

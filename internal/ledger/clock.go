@@ -10,7 +10,7 @@ import (
 
 // The log's time only grows, so clocks that were once far ahead would hold it there. Five servers can
 // therefore set the ledger's time back. The log's time then stays ahead of the ledger's by an offset,
-// which every server adds to its clock when it votes in the log. See docs/protocol.md, "Setting the time back".
+// which every server adds to its clock when it votes in the log. See docs/protocol/ledger.md, "Setting the time back".
 const (
 	// MaxClockLead is how far the ledger's time may be ahead of a clock before that server objects.
 	MaxClockLead = 30 * time.Second
@@ -76,7 +76,7 @@ func (e ClockVote) apply(l *Ledger, from int) {
 	l.now, l.keyQuorumAt = now, time.Time{}
 	for i, r := range l.rounds[l.numClosed:] {
 		if !l.inNextEra(l.firstRound + uint64(l.numClosed+i)) {
-			r.closeVotes, r.vouchers = 1<<federation.Size-1, 0
+			r.closeVotes.abort()
 		}
 	}
 }

@@ -16,7 +16,7 @@ const year = 365 * 24 * time.Hour
 func ledgerAhead(t *testing.T) (w *testLedger, now time.Time) {
 	w = openedLedger(t, federationtest.Options{}, 3)
 	now, w.clock = w.clock.Add(time.Minute), w.clock.Add(year)
-	w.submit(Close{2}, five...)
+	w.submit(Close{Round: 2}, five...)
 	w.submit(GiveUp{2}, five...)
 	if ahead := w.round(4).Terms.Deadline.Sub(now); ahead < year/2 {
 		t.Fatalf("round 4 is due in %v", ahead)
@@ -31,7 +31,7 @@ func (w *testLedger) clockVote(clock time.Time) ClockVote {
 
 func TestFiveServersSetTheTimeBack(t *testing.T) {
 	w, now := ledgerAhead(t)
-	w.submit(Close{3}, 1, 2, 3, 4) // by wrong clocks
+	w.submit(Close{Round: 3}, 1, 2, 3, 4) // by wrong clocks
 	announced := w.round(2).Next.Deadline
 	honest := w.clockVote(now)
 	w.submit(w.clockVote(now.Add(-10*year)), 1, 2)
@@ -94,7 +94,7 @@ func TestTheLastRoundOfAnEraEndsWhenTheTimeIsSetBack(t *testing.T) {
 	w, now := ledgerAhead(t)
 	change, _ := w.changeVote(7)
 	w.submit(change, five...)
-	w.submit(Close{3}, five...)
+	w.submit(Close{Round: 3}, five...)
 	w.submit(GiveUp{3}, five...)
 	w.submit(w.clockVote(now), five...)
 	if !w.Frozen() || w.NextToClose() != 5 {

@@ -57,11 +57,7 @@ func (l *Ledger) maxReveals(r *round) int {
 	if !l.factored() || r.closedAt.IsZero() {
 		return 0
 	}
-	admitted := 0
-	for _, bucket := range r.buckets {
-		admitted += len(bucket)
-	}
-	return 2 + (admitted+l.sliceSize-1)/l.sliceSize
+	return 2 + (r.admitted()+l.sliceSize-1)/l.sliceSize
 }
 
 func (e Commit) check(l *Ledger, from int) error {

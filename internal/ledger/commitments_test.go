@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/batch"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -15,7 +16,7 @@ func (w *testLedger) restore() { w.Ledger = must.Get(Restore(w.fed.Federation, w
 // closedLedger returns a ledger of factored tables in which round 2 awaits its verdict.
 func closedLedger(t *testing.T) *testLedger {
 	w := openedLedger(t, factored, 0)
-	w.submit(Close{2}, five...)
+	w.submit(Close{Round: 2}, five...)
 	return w
 }
 
@@ -36,7 +37,7 @@ func TestTrapFirstHashesStayInLogOrder(t *testing.T) {
 	w.submit(Commit{2, 0, [32]byte{1}}, 1)
 	w.restore()
 	w.refuses(errNoEffect, Commit{2, 0, [32]byte{2}}, 7)
-	w.submit(VerdictVote{2, published}, five...)
+	w.submit(VerdictVote{2, published, nil}, five...)
 	w.submit(Commit{2, 1, [32]byte{3}}, 1)
 	w.restore()
 	w.refuses(errNoEffect, Commit{2, 1, [32]byte{2}}, 6)
@@ -53,8 +54,8 @@ func TestTrapFirstHashesStayInLogOrder(t *testing.T) {
 // whose votes came too late are then needed for five true points.
 func TestTrapSixthAndSeventhHashesCount(t *testing.T) {
 	w := closedLedger(t)
-	w.Apply(w.clock, slices.Concat(from(VerdictVote{2, published}, seven...), from(Commit{2, 0, [32]byte{1}}, 1, 2, 3, 4, 5, 6)))
-	w.refuses(errNoEffect, VerdictVote{2, published}, 7)
+	w.Apply(w.clock, slices.Concat(from(VerdictVote{2, published, nil}, seven...), from(Commit{2, 0, [32]byte{1}}, 1, 2, 3, 4, 5, 6)))
+	w.refuses(errNoEffect, VerdictVote{2, published, nil}, 7)
 	w.submit(Opened{2, [32]byte{1}}, 1, 2, 3, 4)
 	w.submit(Commit{2, 0, [32]byte{1}}, 7)
 	if got := w.round(2).Commitments(0); !slices.Equal(got, commitmentsOf(1, seven...)) {
@@ -65,15 +66,15 @@ func TestTrapSixthAndSeventhHashesCount(t *testing.T) {
 // Round 2 waits, so round 3 ends without being final.
 func TestHashesLastFromTheCloseToTheEnd(t *testing.T) {
 	for name, end := range map[string][]Statement{
-		"too few":   {VerdictVote{3, record.Verdict{Outcome: record.TooFew}}},
+		"too few":   {VerdictVote{3, record.Verdict{Outcome: record.TooFew}, nil}},
 		"given up":  {GiveUp{3}},
-		"confirmed": {VerdictVote{3, published}, Opened{3, [32]byte{1}}},
-		"voided":    {VerdictVote{3, published}, VoidVote{3}},
+		"confirmed": {VerdictVote{3, published, nil}, Opened{3, [32]byte{1}}},
+		"voided":    {VerdictVote{3, published, nil}, VoidVote{3}},
 	} {
 		w := closedLedger(t)
-		w.submit(VerdictVote{2, published}, five...)
+		w.submit(VerdictVote{2, published, nil}, five...)
 		w.refuses(errNoEffect, Commit{Round: 3}, 1)
-		w.submit(Close{3}, five...)
+		w.submit(Close{Round: 3}, five...)
 		for i, e := range end {
 			w.submit(Commit{Round: 3}, i+1)
 			if len(w.round(3).Commitments(0)) != i+1 {
@@ -95,10 +96,10 @@ func TestALiarCannotCommitToMoreRevealsThanARoundCanHave(t *testing.T) {
 		{0, SliceSize, 2}, {1, SliceSize, 3}, {SliceSize, SliceSize, 3}, {SliceSize + 1, SliceSize, 4}, {9, 4, 5},
 	} {
 		w := openedLedger(t, factored, c.admitted)
-		for part := range slices.Chunk(members(1, uint32(c.admitted), 0), MaxHoldings) {
-			w.submit(Holdings{2, part}, five...)
+		for part := range slices.Chunk(dealers(1, uint32(c.admitted), 0), batch.MaxItems) {
+			w.pass(1, roster(2, part), five...)
 		}
-		w.submit(Close{2}, five...)
+		w.submit(Close{Round: 2}, five...)
 		if w.restore(); c.slice != SliceSize {
 			w.SetSliceSize(c.slice)
 		}
@@ -116,7 +117,7 @@ func TestAFactoredRoundHasNoAuditedAndNoCount(t *testing.T) {
 	for _, v := range []record.Verdict{
 		{Outcome: record.Overfull}, {Outcome: record.Published, Count: 1}, {Outcome: record.Published, Unrecovered: 1},
 	} {
-		w.refuses(errNoEffect, VerdictVote{2, v}, 1)
+		w.refuses(errNoEffect, VerdictVote{2, v, nil}, 1)
 	}
 }
 

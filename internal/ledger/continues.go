@@ -3,21 +3,25 @@ package ledger
 import "slices"
 
 // Continues reports whether l has kept all that no block can take from an earlier ledger. If it has not,
-// the two are of different histories. See "Two histories" in docs/protocol.md.
+// the two are of different histories. See "Two histories" in docs/protocol/recovery.md.
 func (l *Ledger) Continues(earlier *Ledger) bool {
 	return l.NextToClose() >= earlier.NextToClose() &&
-		continuesEach(l.clients, earlier.clients, client.continues) &&
-		continuesEach(l.newsrooms, earlier.newsrooms, Newsroom.continues)
+		l.continuesMembers(&earlier.registry) &&
+		len(l.newsrooms) >= len(earlier.newsrooms) &&
+		slices.EqualFunc(l.newsrooms[:len(earlier.newsrooms)], earlier.newsrooms, Newsroom.continues)
 }
 
-// continuesEach compares two lists that are only ever appended to.
-func continuesEach[T any](later, earlier []T, continues func(later, earlier T) bool) bool {
-	return len(later) >= len(earlier) && slices.EqualFunc(later[:len(earlier)], earlier, continues)
+func (r *registry) continuesMembers(earlier *registry) bool {
+	continues := r.clients.size >= earlier.clients.size
+	for i := uint32(0); continues && i < earlier.clients.size; i++ {
+		last, before := r.latest.at(i), earlier.latest.at(i)
+		continues = r.clients.at(i).continues(earlier.clients.at(i)) && (*last == *before || last.Round > before.Round)
+	}
+	return continues
 }
 
-func (c client) continues(earlier client) bool {
-	return c.key == earlier.key && c.invitation == earlier.invitation && (c.ban != 0 || earlier.ban == 0) &&
-		(c.last == earlier.last || c.last.Round > earlier.last.Round)
+func (c *client) continues(earlier *client) bool {
+	return c.key == earlier.key && c.invitation == earlier.invitation && (c.ban != 0 || earlier.ban == 0)
 }
 
 func (n Newsroom) continues(earlier Newsroom) bool {

@@ -5,31 +5,31 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 func TestALedgerThatHasLostSomethingIsOfAnotherHistory(t *testing.T) {
 	w := openedLedger(t, federationtest.Options{}, 3)
 	w.finish(2, published)
-	w.clients[0].last, w.clients[1].ban = receipt.Admission{Round: 2, Header: [4]byte{1}}, federation.Excluded
+	*w.latest.edit(0), w.clients.edit(1).ban = submission.Admission{Round: 2, Header: [4]byte{1}}, federation.Excluded
 	w.newsrooms[0].Version, w.newsrooms[0].Cancelled = 2, Serials{{10, 20}}
 	for name, c := range map[string]struct {
 		change    func(*Ledger)
 		continues bool
 	}{
 		"nothing has happened":   {func(*Ledger) {}, true},
-		"a member has joined":    {func(l *Ledger) { l.clients = append(l.clients, client{}) }, true},
-		"a member was removed":   {func(l *Ledger) { l.clients[1].ban, l.clients[2].ban = federation.Removed, federation.Removed }, true},
-		"a later admission":      {func(l *Ledger) { l.clients[0].last = receipt.Admission{Round: 3} }, true},
+		"a member has joined":    {func(l *Ledger) { l.addClient(client{}) }, true},
+		"a member was removed":   {func(l *Ledger) { l.clients.edit(1).ban, l.clients.edit(2).ban = federation.Removed, federation.Removed }, true},
+		"a later admission":      {func(l *Ledger) { *l.latest.edit(0) = submission.Admission{Round: 3} }, true},
 		"more was cancelled":     {func(l *Ledger) { l.newsrooms[0].Cancelled = Serials{{1, 2}, {9, 30}} }, true},
 		"a round is open again":  {func(l *Ledger) { l.numClosed-- }, false},
-		"a member is gone":       {func(l *Ledger) { l.clients = l.clients[:2] }, false},
-		"another key":            {func(l *Ledger) { l.clients[2].key[0]++ }, false},
-		"another invitation":     {func(l *Ledger) { l.clients[2].serial++ }, false},
-		"a ban is lifted":        {func(l *Ledger) { l.clients[1].ban = 0 }, false},
-		"an admission is undone": {func(l *Ledger) { l.clients[0].last.Round-- }, false},
-		"another header":         {func(l *Ledger) { l.clients[0].last.Header[0]++ }, false},
+		"a member is gone":       {func(l *Ledger) { l.clients.pop() }, false},
+		"another key":            {func(l *Ledger) { l.clients.edit(2).key[0]++ }, false},
+		"another invitation":     {func(l *Ledger) { l.clients.edit(2).serial++ }, false},
+		"a ban is lifted":        {func(l *Ledger) { l.clients.edit(1).ban = 0 }, false},
+		"an admission is undone": {func(l *Ledger) { l.latest.edit(0).Round-- }, false},
+		"another header":         {func(l *Ledger) { l.latest.edit(0).Header[0]++ }, false},
 		"another newsroom":       {func(l *Ledger) { l.newsrooms[0].Key = clientKey(1) }, false},
 		"a motion is undone":     {func(l *Ledger) { l.newsrooms[0].Version-- }, false},
 		"an invitation is back":  {func(l *Ledger) { l.newsrooms[0].Cancelled = Serials{{10, 14}, {16, 20}} }, false},

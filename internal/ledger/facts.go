@@ -9,7 +9,7 @@ import (
 )
 
 // A Fact is something that the log fixes about a round, and on which a share depends.
-// See "Witnessing" in docs/protocol.md.
+// See "Witnessing" in docs/protocol/round.md.
 type Fact uint32
 
 const (

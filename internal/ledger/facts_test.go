@@ -22,14 +22,14 @@ func checksOf(reveals ...int) (facts []Fact) {
 // fullView has every fact of a round with three reveals.
 func fullView(t *testing.T) (View, Basis) {
 	w := openedLedger(t, factored, 3)
-	w.submit(Holdings{2, members(1, 2, 0)}, five...)
+	w.pass(1, roster(2, dealers(1, 2, 0)), five...)
 	basis := Basis{Shape: []byte("shape"), Sheets: 2, Sheet: [32]byte{1}}
 	for f := range CheckFact(3, 5) {
 		if _, known := w.round(2).HashFact(f, basis); known {
 			t.Errorf("an open round has fact %d", f)
 		}
 	}
-	w.submit(Close{2}, five...)
+	w.submit(Close{Round: 2}, five...)
 	full := w.round(2)
 	full.AuditHash, full.Verdict, full.Commits = audited.Hash, &withPosts, [][]Commitment{sevenHashes(0), sevenHashes(0), sevenHashes(0)}
 	return full, basis
@@ -41,7 +41,10 @@ func TestTrapAFactsHashCoversAllOfTheFact(t *testing.T) {
 		differs []Fact
 	}{
 		"the terms":   {func(v *View, _ *Basis) { v.Terms.Chance-- }, []Fact{FactClose}},
-		"the crowd":   {func(v *View, _ *Basis) { v.Buckets = append(v.Buckets, members(3, 3, 0)) }, []Fact{FactClose}},
+		"the crowd":   {func(v *View, _ *Basis) { v.Buckets = append(v.Buckets, v.Buckets[0][:1]) }, []Fact{FactClose}},
+		"a batch":     {func(v *View, _ *Basis) { v.Buckets[0][1].Batch[31]++ }, []Fact{FactClose}},
+		"a place":     {func(v *View, _ *Basis) { v.Buckets[0][1].Place++ }, []Fact{FactClose}},
+		"what stands": {func(v *View, _ *Basis) { v.Buckets[0][1].Stands = false }, []Fact{FactClose}},
 		"the shape":   {func(_ *View, b *Basis) { b.Shape = []byte("other") }, []Fact{FactClose}},
 		"the audit":   {func(v *View, _ *Basis) { v.AuditHash[0]++ }, []Fact{FactAudit}},
 		"the verdict": {func(v *View, _ *Basis) { v.Verdict = &published }, []Fact{FactVerdict}},

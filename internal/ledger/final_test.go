@@ -16,8 +16,8 @@ import (
 // heldUp has round 3 confirmed, while round 2 is still being opened.
 func heldUp(w *testLedger) *testLedger {
 	for n := uint64(2); n <= 3; n++ {
-		w.submit(Close{n}, five...)
-		w.submit(VerdictVote{n, published}, five...)
+		w.submit(Close{Round: n}, five...)
+		w.submit(VerdictVote{n, published, nil}, five...)
 	}
 	w.confirm(3)
 	w.restore()
@@ -59,8 +59,8 @@ func TestFactoredTermsHaveNoCapacity(t *testing.T) {
 
 func TestEveryNumberCanBeTakenWithFactoredTables(t *testing.T) {
 	w := openedLedger(t, factored, 0)
-	w.leases = make([]lease, MaxClients-1)
-	if w.nextNumber() != MaxClients || record.MaxPosts < MaxClients {
+	w.leases.size = MaxClients - 1
+	if w.nextNumber() != MaxClients || record.MaxPosts < record.MaxCrowd {
 		t.Errorf("the next number is %d, and a record has room for %d posts", w.nextNumber(), record.MaxPosts)
 	}
 }
@@ -88,13 +88,13 @@ func TestTheTimeIsSetBackWhileNoRoundIsOpen(t *testing.T) {
 	w := openedLedger(t, factored, 0)
 	now := w.clock.Add(time.Minute)
 	w.clock = w.clock.Add(year)
-	w.submit(Close{2}, five...)
+	w.submit(Close{Round: 2}, five...)
 	w.submit(GiveUp{2}, five...)
-	w.submit(Close{3}, five...)
+	w.submit(Close{Round: 3}, five...)
 	w.submit(GiveUp{3}, five...)
 	for n := uint64(4); n <= 5; n++ { // their deadlines are a year ahead
-		w.submit(Close{n}, five...)
-		w.submit(VerdictVote{n, published}, five...)
+		w.submit(Close{Round: n}, five...)
+		w.submit(VerdictVote{n, published, nil}, five...)
 	}
 	w.submit(w.clockVote(now), five...)
 	w.restore()
@@ -108,13 +108,16 @@ func TestTheTimeIsSetBackWhileNoRoundIsOpen(t *testing.T) {
 
 func TestTrapLargestRoundSurvivesLogAndSnapshot(t *testing.T) {
 	w := openedLedger(t, factored, 0)
-	v := record.Verdict{Outcome: record.Published, Participants: MaxClients - crowd}
-	for id := range uint32(crowd) {
-		v.Convicted = append(v.Convicted, MaxClients-crowd+id+1)
+	v := convicting(record.MaxConvicted)
+	vote, pieces := NewVote(2, v)
+	logged := func(e Statement) Statement {
+		return must.Get(Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), e))).Statement
 	}
-	vote := must.Get(Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), VerdictVote{2, v})))
-	w.submit(Close{2}, five...)
-	w.submit(vote.Statement, five...)
+	w.submit(Close{Round: 2}, five...)
+	w.submit(logged(vote), five...)
+	for _, piece := range pieces {
+		w.submit(logged(piece), 1)
+	}
 	if w.restore(); !reflect.DeepEqual(w.round(2).Verdict, &v) {
 		t.Error("the verdict has changed")
 	}

@@ -6,11 +6,15 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
-func (w *testLedger) wantLast(n uint32, want receipt.Admission) {
+func admissionOf(round uint64, client uint32, name byte) submission.Admission {
+	return submission.Admission{Round: round, Header: bare(client, client, name)[0].Name}
+}
+
+func (w *testLedger) wantLast(n uint32, want submission.Admission) {
 	w.t.Helper()
 	if got := w.LastAdmission(secretKey(n).Public().(ed25519.PublicKey)); got != want {
 		w.t.Errorf("the last admission of member %d is %+v, want %+v", n, got, want)
@@ -20,20 +24,19 @@ func (w *testLedger) wantLast(n uint32, want receipt.Admission) {
 func TestTheLastAdmissionIsTheLatestRounds(t *testing.T) {
 	w := withShortAbsence(t, 1)
 	w.auditRound()
-	m := members(1, 1, 7)
-	w.submit(Holdings{4, m}, 1, 2, 3, 4)
-	w.wantLast(1, receipt.Admission{})
-	w.submit(Holdings{4, m}, 5)
-	w.submit(Holdings{3, members(1, 1, 8)}, five...)
+	later := w.pass(1, roster(4, dealers(1, 1, 7)), 1, 2, 3, 4)
+	w.wantLast(1, submission.Admission{})
+	w.submit(later, 5)
+	w.pass(1, roster(3, dealers(1, 1, 8)), five...)
 	w.reload()
-	w.wantLast(1, m[0].In(4))
-	w.wantLast(2, receipt.Admission{})
+	w.wantLast(1, admissionOf(4, 1, 7))
+	w.wantLast(2, submission.Admission{})
 }
 
 // auditRound publishes an empty round, by way of its audit.
 func (w *testLedger) auditRound() {
 	round := w.NextToClose()
-	w.submit(Close{round}, five...)
+	w.submit(Close{Round: round}, five...)
 	w.submit(Audited{round, audited.Hash}, five...)
 	w.finish(round, published)
 }
@@ -41,13 +44,13 @@ func (w *testLedger) auditRound() {
 // Or a folder that is restored in that time would publish its post a second time.
 func TestAnAdmissionIsNamedBeforeTheFirstAudit(t *testing.T) {
 	w := withShortAbsence(t, 3)
-	w.submit(Holdings{3, members(2, 2, 8)}, five...)
-	w.submit(Holdings{2, members(1, 2, 7)}, five...)
-	w.submit(Close{2}, five...)
+	w.pass(1, roster(3, dealers(2, 2, 8)), five...)
+	w.pass(1, roster(2, dealers(1, 2, 7)), five...)
+	w.submit(Close{Round: 2}, five...)
 	before := w.Snapshot()
-	w.wantLast(1, members(1, 1, 7)[0].In(2))
-	w.wantLast(2, members(2, 2, 8)[0].In(3))
-	w.wantLast(3, receipt.Admission{})
+	w.wantLast(1, admissionOf(2, 1, 7))
+	w.wantLast(2, admissionOf(3, 2, 8))
+	w.wantLast(3, submission.Admission{})
 	if !slices.Equal(w.Snapshot(), before) {
 		t.Error("asking has changed the ledger")
 	}
@@ -57,13 +60,13 @@ func TestTheLastAdmissionStaysWithTheKeyAndNotTheNumber(t *testing.T) {
 	w := withShortAbsence(t, 2)
 	w.auditRound()
 	w.publishRounds(1, 1, 2)
-	last := members(1, 1, 3)[0].In(3)
+	last := admissionOf(3, 1, 3)
 	w.publishRounds(2*quarantineRounds+maxUnpublished, 2)
 	w.submit(enrol(w.fed.Invite(3).Enrol(secretKey(3))), 1)
 	if number, _ := w.member(3); number != 1 {
 		t.Fatalf("the newcomer has number %d, and not the expired member's", number)
 	}
-	w.wantLast(3, receipt.Admission{})
+	w.wantLast(3, submission.Admission{})
 	w.publishRounds(1, 3)
 	w.wantLast(1, last)
 	w.submit(w.rejoin(1), 1)

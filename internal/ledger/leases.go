@@ -12,14 +12,13 @@ import (
 )
 
 // This file leases client numbers to members, and expires the leases of absent members
-// (docs/protocol.md, "Members"). A member is its key and its invitation, for good.
+// (docs/protocol/ledger.md, "Members"). A member is its key and its invitation, for good.
 
 const (
 	// sweepsPerAbsence is how many sweeps for idle leases happen in [federation.Federation.MaxAbsence].
 	sweepsPerAbsence = 4
-	// quarantineRounds is for how many rounds after a lease's end the terms may name a sealing
-	// key that its member used. A server that knows a number's hash chain does not verify the
-	// signature, so until then the number's old holder could pass for its new holder.
+	// quarantineRounds is for how many rounds after a lease's end its number is not assigned again. By then
+	// no terms name a sealing key that its member used, and no server keeps its roots.
 	quarantineRounds = 2 + maxKeyAge
 	// MaxRejoins is how many requests one [Rejoin] can hold.
 	MaxRejoins = 512
@@ -27,18 +26,27 @@ const (
 
 // numberPool says who has each number.
 type numberPool struct {
-	leases     []lease // number n is at n-1
+	leases     paged[lease] // number n is at n-1
 	ticket     federation.Ticket
 	sinceSweep time.Duration // a period for each round published since the last sweep
 
-	freeNumbers []uint32 // of ended leases, ordered by endedInRound and then by number
+	freeNumbers []freeNumber // ordered by endedInRound and then by number; no item ever changes
+
+	recents     paged[recent] // in no order
+	nextToPrune uint32
 }
 
 // A lease assigns a number to a member. It is kept after its end, because a round that admitted
 // the member may still be unpublished.
 type lease struct {
-	member       uint32 // index into clients
-	idleSweeps   uint8  // since the member was last admitted; above sweepsPerAbsence, the lease has ended
+	member     uint32 // index into clients
+	recent     uint32 // one more than an index into recents, or zero
+	idleSweeps uint8  // since the member was last admitted; above sweepsPerAbsence, the lease has ended
+}
+
+// A freeNumber is that of a lease that has ended.
+type freeNumber struct {
+	number       uint32
 	endedInRound uint64 // the round whose verdict ended the lease
 }
 
@@ -48,10 +56,10 @@ func (n lease) live() bool { return n.idleSweeps <= sweepsPerAbsence }
 // number must have been out of use in every round that the ledger remembers.
 func (l *Ledger) nextNumber() uint32 {
 	switch {
-	case len(l.freeNumbers) > 0 && l.leases[l.freeNumbers[0]-1].endedInRound+quarantineRounds < l.firstRound:
-		return l.freeNumbers[0]
-	case len(l.leases) < MaxClients:
-		return uint32(len(l.leases) + 1)
+	case len(l.freeNumbers) > 0 && l.freeNumbers[0].endedInRound+quarantineRounds < l.firstRound:
+		return l.freeNumbers[0].number
+	case l.leases.size < MaxClients:
+		return l.leases.size + 1
 	}
 	return 0
 }
@@ -59,12 +67,12 @@ func (l *Ledger) nextNumber() uint32 {
 // assignNumber gives the next number to a member that has none.
 func (l *Ledger) assignNumber(member uint32) {
 	number := l.nextNumber()
-	if int(number) > len(l.leases) {
-		l.leases = append(l.leases, lease{})
+	if number > l.leases.size {
+		l.leases.push(lease{})
 	} else {
 		l.freeNumbers = l.freeNumbers[1:]
 	}
-	l.leases[number-1], l.clients[member].number = lease{member: member}, number
+	*l.leases.edit(number - 1), l.clients.edit(member).number = lease{member: member}, number
 }
 
 // advanceAbsence counts a published round towards every member's absence, and sweeps when a
@@ -75,43 +83,45 @@ func (l *Ledger) advanceAbsence(r *round, round uint64) {
 		return
 	}
 	l.sinceSweep, l.ticket = 0, l.nextTicket(r)
-	for i := range l.leases {
-		n := &l.leases[i]
-		if n.live() {
-			n.idleSweeps++
-			if !n.live() {
-				n.endedInRound, l.clients[n.member].number = round, 0
-				l.freeNumbers = append(l.freeNumbers, uint32(i+1))
+	for i := range l.leases.size {
+		if n := l.leases.edit(i); n.live() {
+			if n.idleSweeps++; !n.live() {
+				l.dropRecent(i + 1)
+				l.clients.edit(n.member).number = 0
+				l.freeNumbers = append(l.freeNumbers, freeNumber{i + 1, round})
 			}
 		}
 	}
 }
 
-// nextTicket is unpredictable, because honest clients' headers are random.
+// nextTicket is unpredictable, because honest clients' claims are random, and so are their batches' hashes.
 func (l *Ledger) nextTicket(r *round) federation.Ticket {
 	prefix := slices.Concat([]byte("lanternwall/v1 ticket"), l.ticket[:])
-	sum := sha256.Sum256(coder.Append(prefix, func(c *coder.Coder) {
-		for _, bucket := range r.buckets {
-			for _, m := range bucket {
-				c.Fixed(m.Header[:])
-			}
-		}
-	}))
+	sum := sha256.Sum256(coder.Append(prefix, func(c *coder.Coder) { serializeBuckets(c, &r.buckets) }))
 	return federation.Ticket(sum[:])
 }
 
 // Ticket returns what an expired member must sign to rejoin.
 func (l *Ledger) Ticket() federation.Ticket { return l.ticket }
 
-func (n *numberPool) serialize(c *coder.Coder, members int) {
-	coder.List(c, &n.leases, MaxClients, 1, func(p *lease) {
+func (n *numberPool) serialize(c *coder.Coder, members uint32) {
+	free := slices.SortedFunc(slices.Values(n.freeNumbers), func(a, b freeNumber) int { return cmp.Compare(a.number, b.number) })
+	ended := 0
+	n.leases.serialize(c, MaxClients, func(i uint32, p *lease) {
 		c.Uint32(&p.member)
 		coder.Enum(c, &p.idleSweeps, sweepsPerAbsence+1)
 		if !p.live() {
-			c.Uint64(&p.endedInRound)
+			if c.Reading() {
+				free = append(free, freeNumber{number: i + 1})
+			}
+			c.Uint64(&free[ended].endedInRound)
+			ended++
 		}
-		c.Require(int64(p.member) < int64(members))
+		c.Require(p.member < members)
 	})
+	if c.Reading() {
+		n.freeNumbers = free
+	}
 	c.Fixed(n.ticket[:])
 	coder.Number(c, &n.sinceSweep, 8)
 }
@@ -119,18 +129,17 @@ func (n *numberPool) serialize(c *coder.Coder, members int) {
 // reindexNumbers rebuilds what a snapshot leaves out, and reports whether no member has
 // two numbers.
 func (l *Ledger) reindexNumbers() bool {
-	for i, n := range l.leases {
-		switch c := &l.clients[n.member]; {
-		case !n.live():
-			l.freeNumbers = append(l.freeNumbers, uint32(i+1))
-		case c.number != 0:
-			return false
-		default:
-			c.number = uint32(i + 1)
+	for i := range l.leases.size {
+		if n := l.leases.at(i); n.live() {
+			c := l.clients.edit(n.member)
+			if c.number != 0 {
+				return false
+			}
+			c.number = i + 1
 		}
 	}
-	slices.SortStableFunc(l.freeNumbers, func(a, b uint32) int {
-		return cmp.Compare(l.leases[a-1].endedInRound, l.leases[b-1].endedInRound)
+	slices.SortFunc(l.freeNumbers, func(a, b freeNumber) int {
+		return cmp.Or(cmp.Compare(a.endedInRound, b.endedInRound), cmp.Compare(a.number, b.number))
 	})
 	return true
 }
@@ -174,10 +183,11 @@ func (e Rejoin) apply(l *Ledger, from int) {
 		if l.CanRejoin(r) != nil {
 			continue
 		}
-		if !r.Verify(l.fed) {
+		if !l.verifier.genuine(r) {
 			l.servers[from-1].spent.relayedForgery = true
 			return
 		}
-		l.assignNumber(l.clientByKey[r.Client])
+		member, _ := l.memberWithKey(r.Client[:])
+		l.assignNumber(member)
 	}
 }

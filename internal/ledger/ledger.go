@@ -12,7 +12,7 @@
 // closes, verdicts, terms) happens at the end of the block, in one place:
 // [Ledger.Apply].
 //
-// See docs/protocol.md, "The ledger".
+// See docs/protocol/ledger.md, "The ledger".
 package ledger
 
 import (
@@ -43,8 +43,9 @@ const (
 // A Ledger is the state after some block. Methods other than [Ledger.Apply]
 // only read the state, and may run concurrently.
 type Ledger struct {
-	fed *federation.Federation
-	now time.Time // of the latest block; only five ClockVotes set it back
+	fed      *federation.Federation
+	verifier *verifier // is no part of the state
+	now      time.Time // of the latest block; only five ClockVotes set it back
 
 	// rounds is empty until the era opens. From then on all but the last two rounds are final.
 	// The first numDecided have a verdict, and the first numClosed have closed.
@@ -54,6 +55,7 @@ type Ledger struct {
 	numClosed  int
 	sizer      wholeSizer
 	sliceSize  int
+	headroom   int
 
 	servers [federation.Size]serverState
 
@@ -63,6 +65,7 @@ type Ledger struct {
 	registry
 	eraChange
 	clockState
+	servedState
 }
 
 // A serverState is what the ledger remembers of one server.
@@ -83,8 +86,17 @@ type usage struct {
 	relayedForgery bool // it passed on an enrolment or a rejoin request that does not verify
 }
 
+// renewQuotas is called at each close, and as often between the closes of long rounds.
+func (l *Ledger) renewQuotas() {
+	for i := range l.servers {
+		l.servers[i].spent = usage{}
+	}
+}
+
 // A serverSet has bit n-1 for server n.
 type serverSet uint8
+
+const allServers serverSet = 1<<federation.Size - 1
 
 func setOf(server int) serverSet        { return 1 << (server - 1) }
 func (s serverSet) has(server int) bool { return s&setOf(server) != 0 }
@@ -113,11 +125,18 @@ func votersFor(votes [federation.Size][32]byte, hash [32]byte) (voters serverSet
 
 // New returns the founding ledger, before the first block. For a later era, use [NewEra].
 func New(fed *federation.Federation) *Ledger {
-	l := &Ledger{fed: fed, sliceSize: SliceSize, now: time.UnixMilli(0).UTC(), registry: newRegistry()}
+	l := newEmpty(fed)
 	for _, n := range fed.Newsrooms {
 		l.setNewsroom(Newsroom{Newsroom: n})
 	}
 	return l
+}
+
+func newEmpty(fed *federation.Federation) *Ledger {
+	return &Ledger{
+		fed: fed, verifier: &verifier{federation: fed.ID()}, sliceSize: SliceSize, headroom: Headroom,
+		now: time.UnixMilli(0).UTC(), registry: newRegistry(),
+	}
 }
 
 func (l *Ledger) factored() bool { return l.fed.Tables == federation.Factored }
@@ -126,7 +145,7 @@ func (l *Ledger) factored() bool { return l.fed.Tables == federation.Factored }
 // statement must not wait behind others; limits keep urgent statements few.
 func (l *Ledger) Check(s Signed) (urgent bool, err error) {
 	switch s.Statement.(type) {
-	case Holdings, Enrol, ChangeVote, NewsroomVote, Rejoin, Cancel, RemovalVote, ClockVote, Withholding:
+	case Roster, Answers, Convictions, Enrol, ChangeVote, NewsroomVote, Rejoin, Cancel, RemovalVote, ClockVote, Withholding:
 	default:
 		urgent = true
 	}
@@ -136,7 +155,7 @@ func (l *Ledger) Check(s Signed) (urgent bool, err error) {
 // Apply runs one block. Statements without effect are skipped.
 func (l *Ledger) Apply(blockTime time.Time, statements []Signed) {
 	if t := time.UnixMilli(blockTime.UnixMilli() - int64(l.offset)).UTC(); t.After(l.now) && !l.Frozen() {
-		l.now = t
+		l.passTime(t)
 	}
 	l.newsroomVotes.expire(l.voteTime())
 	l.removalVotes.expire(l.voteTime())
@@ -149,6 +168,7 @@ func (l *Ledger) Apply(blockTime time.Time, statements []Signed) {
 	}
 	l.openEra()
 	for _, r := range l.rounds[l.numClosed:] {
+		l.lapseItems(r)
 		r.formBuckets()
 	}
 	l.dropPublished()
@@ -156,6 +176,7 @@ func (l *Ledger) Apply(blockTime time.Time, statements []Signed) {
 	l.decideRounds()
 	l.finalizeRounds()
 	l.setSnapshotHash()
+	l.pruneRecents()
 }
 
 // openEra begins the era once five servers have sealing keys. It adds two empty
@@ -169,6 +190,9 @@ func (l *Ledger) openEra() {
 	}
 	if len(l.rounds) > 0 || !haveKeys.quorum() || !l.readyToOpen(haveKeys) {
 		return
+	}
+	for n := 1; l.fed.Long() && n <= federation.Size; n++ { // none can say so before it has the first round
+		l.Able(true).apply(l, n)
 	}
 	l.rounds, l.numClosed = []*round{{closedAt: l.now}, {closedAt: l.now}}, 2
 	l.decide(l.rounds[0], record.Verdict{Outcome: record.Opening})

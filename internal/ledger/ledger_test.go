@@ -13,7 +13,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -38,7 +38,7 @@ func newTestLedger(t testing.TB, o federationtest.Options) *testLedger {
 	return &testLedger{New(fed.Federation), t, fed, epoch}
 }
 
-// openedLedger returns a ledger in which round 2 is taking holdings. Its clients are put
+// openedLedger returns a ledger in which round 2 is open. Its clients are put
 // straight into the registry, since their signatures would take seconds.
 func openedLedger(t testing.TB, o federationtest.Options, clients int) *testLedger {
 	w := newTestLedger(t, o)
@@ -71,12 +71,12 @@ func (w *testLedger) submit(e Statement, servers ...int) { w.Apply(w.clock, from
 
 // Apply also checks that no block makes the ledger look like another history's. That would stop a server.
 func (w *testLedger) Apply(blockTime time.Time, statements []Signed) {
-	if _, isTest := w.t.(*testing.T); !isTest || len(w.clients) > 1000 {
+	if _, isTest := w.t.(*testing.T); !isTest || w.clients.size > 1000 {
 		w.Ledger.Apply(blockTime, statements)
 		return
 	}
 	before := *w.Ledger
-	before.clients, before.newsrooms = slices.Clone(w.clients), slices.Clone(w.newsrooms)
+	before.registry = w.registry.share()
 	if w.Ledger.Apply(blockTime, statements); !w.Continues(&before) {
 		w.t.Error("the ledger does not continue itself")
 	}
@@ -93,16 +93,16 @@ func (w *testLedger) round(n uint64) View {
 	return View{}
 }
 
-func (w *testLedger) admitted(n uint64) []receipt.SubmissionID {
+func (w *testLedger) admitted(n uint64) []submission.Ref {
 	return slices.Concat(w.round(n).Buckets...)
 }
 
 // finish closes round n on time, and ends it a second later.
 func (w *testLedger) finish(n uint64, v record.Verdict) View {
 	w.clock = w.round(n).Terms.Deadline
-	w.submit(Close{n}, five...)
+	w.submit(Close{Round: n}, five...)
 	w.clock = w.clock.Add(time.Second)
-	w.submit(VerdictVote{n, v}, five...)
+	w.submit(VerdictVote{n, v, nil}, five...)
 	w.confirm(n)
 	r := w.round(n)
 	w.submit(Published{n}, five...)
@@ -127,13 +127,6 @@ func (w *testLedger) refuses(want error, e Statement, server int) {
 	}
 }
 
-func members(first, last uint32, header byte) (m []receipt.SubmissionID) {
-	for id := first; id <= last; id++ {
-		m = append(m, receipt.SubmissionID{Client: id, Header: [32]byte{header, byte(id)}})
-	}
-	return m
-}
-
 var published = record.Verdict{Outcome: record.Published, Participants: 3}
 
 func TestOpening(t *testing.T) {
@@ -141,7 +134,7 @@ func TestOpening(t *testing.T) {
 	w.clock = epoch.Add(-time.Hour)
 	w.submit(SealingKey{1, []byte("key")}, 1, 2, 3, 4)
 	w.clock = epoch.Add(-w.fed.Period)
-	w.refuses(errNoEffect, Close{0}, 1)
+	w.refuses(errNoEffect, Close{Round: 0}, 1)
 	if len(w.Rounds()) != 0 {
 		t.Fatal("opened with four sealing keys")
 	}
@@ -158,52 +151,18 @@ func TestOpening(t *testing.T) {
 	}
 }
 
-func TestTrapAdmissionNeedsFiveHoldingsOfOneHeader(t *testing.T) {
-	w := openedLedger(t, federationtest.Options{}, 3)
-	w.submit(Holdings{2, members(1, 1, 'a')}, 1, 2, 3, 4, 4)
-	w.submit(Holdings{2, members(1, 1, 'b')}, 5, 6, 7)
-	w.refuses(errNoEffect, Holdings{2, members(1, 1, 'a')}, 7) // one header a client from each
-	w.refuses(errNoEffect, Holdings{2, members(4, 4, 'a')}, 1) // not enrolled
-	w.refuses(errNoEffect, Holdings{2, members(0, 0, 'a')}, 1)
-	w.refuses(errNoEffect, Holdings{4, members(2, 2, 'a')}, 1) // no terms yet
-
-	w.submit(Holdings{2, members(2, 3, 'a')}, 1, 2, 3, 4)
-	w.submit(Holdings{2, members(2, 2, 'a')}, 7)
-	w.refuses(errNoEffect, Holdings{2, members(2, 2, 'a')}, 6) // admitted already
-	w.submit(Close{2}, five...)
-	w.refuses(errNoEffect, Holdings{2, members(3, 3, 'a')}, 5) // too late
-	if got := w.admitted(2); !slices.Equal(got, members(2, 2, 'a')) {
-		t.Errorf("admitted %v, want only client 2", got)
-	}
-}
-
-func TestBucketsAreOfOneBlock(t *testing.T) {
-	w := openedLedger(t, federationtest.Options{}, 610)
-	w.submit(Holdings{3, members(1, 600, 0)}, seven...)
-	before := w.round(3)
-	// The block that closes a round still admits to it, whatever its order.
-	w.Apply(w.clock, slices.Concat(from(Close{3}, five...), from(Close{2}, five...), from(Holdings{3, members(590, 610, 0)}, five...)))
-	var sizes []int
-	for _, b := range w.round(3).Buckets {
-		sizes = append(sizes, len(b))
-	}
-	if !slices.Equal(sizes, []int{256, 256, 88, 10}) || len(before.Buckets) != 3 || w.round(3).Closed.IsZero() {
-		t.Errorf("buckets of %v", sizes)
-	}
-}
-
 func TestRoundsCloseAndAreDecidedInOrder(t *testing.T) {
 	w := openedLedger(t, federationtest.Options{}, 0)
-	w.refuses(errNoEffect, VerdictVote{2, published}, 1)
+	w.refuses(errNoEffect, VerdictVote{2, published, nil}, 1)
 	w.refuses(errNoEffect, GiveUp{2}, 1)
-	w.submit(Close{3}, five...)
-	w.submit(Close{2}, 1, 2, 3, 4, 4)
+	w.submit(Close{Round: 3}, five...)
+	w.submit(Close{Round: 2}, 1, 2, 3, 4, 4)
 	if !w.round(2).Closed.IsZero() || !w.round(3).Closed.IsZero() {
 		t.Fatal("closed early")
 	}
 	w.clock = w.clock.Add(time.Minute)
-	w.submit(Close{2}, 7)
-	w.submit(VerdictVote{3, published}, five...)
+	w.submit(Close{Round: 2}, 7)
+	w.submit(VerdictVote{3, published, nil}, five...)
 	if r := w.round(3); !r.Closed.Equal(w.clock) || r.Verdict != nil {
 		t.Fatalf("round 3 is %+v", r)
 	}
@@ -219,8 +178,8 @@ func TestRecordIsNeverDatedBeforeItsDeadline(t *testing.T) {
 		w := openedLedger(t, federationtest.Options{}, 0)
 		deadline := w.round(2).Terms.Deadline
 		w.clock = deadline.Add(late)
-		w.submit(Close{2}, five...)
-		w.submit(VerdictVote{2, published}, five...)
+		w.submit(Close{Round: 2}, five...)
+		w.submit(VerdictVote{2, published, nil}, five...)
 		if got := w.round(2).Record().Closed.Sub(deadline); got != max(late, 0) {
 			t.Errorf("a close %v after the deadline is recorded as %v after it", late, got)
 		}
@@ -229,17 +188,17 @@ func TestRecordIsNeverDatedBeforeItsDeadline(t *testing.T) {
 
 func TestVerdictNeedsFiveAlike(t *testing.T) {
 	w := openedLedger(t, federationtest.Options{}, 3)
-	w.submit(Close{2}, five...)
+	w.submit(Close{Round: 2}, five...)
 	framed := published
 	framed.Convicted = []uint32{1}
-	w.submit(VerdictVote{2, framed}, 6, 7)
-	w.submit(VerdictVote{2, published}, 1, 2, 3, 4)
+	w.submit(VerdictVote{2, framed, nil}, 6, 7)
+	w.submit(VerdictVote{2, published, nil}, 1, 2, 3, 4)
 	w.submit(GiveUp{2}, 1, 2, 6, 7)
-	w.refuses(errNoEffect, VerdictVote{2, published}, 7)
+	w.refuses(errNoEffect, VerdictVote{2, published, nil}, 7)
 	if w.round(2).Verdict != nil {
 		t.Fatal("decided on four votes")
 	}
-	w.Apply(w.clock, []Signed{{5, GiveUp{2}}, {5, VerdictVote{2, published}}})
+	w.Apply(w.clock, []Signed{{5, GiveUp{2}}, {5, VerdictVote{2, published, nil}}})
 	if c, _ := w.Client(1); !reflect.DeepEqual(*w.round(2).Verdict, published) || c.Standing != federation.Enrolled {
 		t.Errorf("verdict %+v, client %v", w.round(2).Verdict, c.Standing)
 	}
@@ -249,9 +208,9 @@ func TestVerdictNeedsFiveAlike(t *testing.T) {
 // still abort, two liars would read the texts, stall, and watch the retries.
 func TestTrapDecidedRoundNeverAborts(t *testing.T) {
 	w := openedLedger(t, federationtest.Options{}, 0)
-	w.submit(Close{2}, five...)
+	w.submit(Close{Round: 2}, five...)
 	w.submit(GiveUp{2}, 1, 2, 6, 7)
-	w.submit(VerdictVote{2, published}, five...)
+	w.submit(VerdictVote{2, published, nil}, five...)
 	for _, n := range seven {
 		w.refuses(errNoEffect, GiveUp{2}, n)
 	}
@@ -262,14 +221,13 @@ func TestTrapDecidedRoundNeverAborts(t *testing.T) {
 
 func TestExclusion(t *testing.T) {
 	w := openedLedger(t, federationtest.Options{}, 3)
-	w.submit(Holdings{3, members(1, 1, 0)}, five...)
-	w.submit(Holdings{3, members(2, 3, 0)}, 1, 2, 3, 4)
+	w.pass(1, roster(3, dealers(1, 1, 0)), five...)
+	waiting := w.pass(1, roster(3, dealers(2, 3, 0)), 1, 2, 3, 4)
 	w.finish(2, record.Verdict{Outcome: record.TooFew, Convicted: []uint32{1, 2}})
-	w.submit(Holdings{3, members(2, 3, 0)}, 5)
-	w.submit(Holdings{4, members(1, 3, 0)}, five...)
-	if !slices.Equal(w.admitted(3), slices.Concat(members(1, 1, 0), members(3, 3, 0))) || !slices.Equal(w.admitted(4), members(3, 3, 0)) {
-		t.Errorf("admitted %v, then %v", w.admitted(3), w.admitted(4))
-	}
+	w.submit(waiting, 5)
+	w.pass(1, roster(4, dealers(1, 3, 0)), five...)
+	w.wantAdmitted(3, 1, 3)
+	w.wantAdmitted(4, 3)
 	restored, err := Restore(w.fed.Federation, w.Snapshot())
 	if err != nil {
 		t.Fatal(err)
@@ -304,7 +262,7 @@ func TestPublishedRoundsAreDropped(t *testing.T) {
 func TestClosesWaitForPublishing(t *testing.T) {
 	w := openedLedger(t, federationtest.Options{}, 0)
 	for n := uint64(2); n < 100; n++ {
-		w.submit(Close{n}, five...)
+		w.submit(Close{Round: n}, five...)
 		w.submit(GiveUp{n}, five...)
 	}
 	if len(w.Rounds()) != maxUnpublished+2 {
@@ -334,26 +292,11 @@ func TestSealingKeys(t *testing.T) {
 	}
 }
 
-func TestTrapPaddedHoldingsRunOut(t *testing.T) {
-	const clients = 5000
-	w := openedLedger(t, federationtest.Options{}, clients)
-	padded := 0
-	for id := uint32(1); id <= clients; id++ {
-		m := members(id, id, 0)
-		lie := Holdings{2, append(make([]receipt.SubmissionID, MaxHoldings-1), m...)}
-		if _, err := w.Check(Signed{7, lie}); err == nil {
-			padded++
-		}
-		// Honest servers use the dearest way there is, and each statement is replayed.
-		w.Apply(w.clock, slices.Concat(from(lie, 7), from(Holdings{2, m}, 1, 1, 1, 2, 3, 4, 5)))
-	}
-	if padded > 30 || len(w.admitted(2)) != clients {
-		t.Errorf("%d padded statements were valid, and %d clients admitted", padded, len(w.admitted(2)))
-	}
-}
-
 func TestUrgency(t *testing.T) {
 	w := openedLedger(t, federationtest.Options{}, 0)
+	if urgent, _ := w.Check(Signed{1, Answers{}}); urgent {
+		t.Error("answers are urgent")
+	}
 	for kind, want := range []bool{false, true, true, true, true, true, false, false, true} {
 		if urgent, _ := w.Check(Signed{1, statementKinds[kind+1]}); urgent != want {
 			t.Errorf("%T: urgent is %v", statementKinds[kind+1], urgent)
@@ -370,6 +313,9 @@ func TestEnrolment(t *testing.T) {
 	id, _ := w.Lookup(secretKey(1).Public().(ed25519.PublicKey))
 	if c, _ := w.Client(id); id != 1 || !c.Key.Equal(secretKey(1).Public()) || w.Clients() != 1 || w.Newsrooms()[0].Used != 1 {
 		t.Fatalf("client %d of %d is %+v", id, w.Clients(), c)
+	}
+	if _, stands := w.StandingDealing(id, 2); stands {
+		t.Error("a dealing stands before any round has terms")
 	}
 	stranger := federation.Invite(w.fed.Federation, federation.NewNewsroomKey(), 1)
 	for _, c := range []struct {
@@ -404,7 +350,7 @@ func TestTrapTwoServersCannotMintClients(t *testing.T) {
 		t.Fatal("two servers enrolled a client of their own")
 	}
 	w.refuses(errRateLimited, enrol(honest), 7) // barred, but only until the close
-	w.submit(Close{2}, five...)
+	w.submit(Close{Round: 2}, five...)
 	w.submit(enrol(honest), 7)
 	if w.Clients() != 1 {
 		t.Error("the invitation was lost")
@@ -428,7 +374,7 @@ func TestMotions(t *testing.T) {
 	if c, _ := w.Client(1); c.Standing != federation.Suspended || len(w.NewsroomMotions()) != 0 || w.CanEnrol(w.fed.Invite(2).Enrol(secretKey(2))) != ErrSuspended {
 		t.Fatal("not suspended")
 	}
-	w.refuses(errNoEffect, Holdings{2, members(1, 1, 0)}, 1)
+	w.refuses(errNoEffect, roster(2, dealers(1, 1, 0)), 1)
 
 	resume := NewsroomVote{n.Key, n.Name, 5, false, 2, epoch.Add(time.Hour)}
 	w.submit(resume, 1, 2, 3, 4)
@@ -456,25 +402,5 @@ func TestMotionsAreBounded(t *testing.T) {
 			t.Errorf("%d motions pending, want %d", got, want)
 		}
 		w.finish(uint64(round)+2, published)
-	}
-}
-
-func TestARoundIsOpenedOnlyIfThreeVouchForIt(t *testing.T) {
-	for vouchers := range 6 {
-		w := openedLedger(t, federationtest.Options{}, 0)
-		w.submit(Close{3}, five[:vouchers]...)
-		w.submit(Stall{3}, five[vouchers:]...)
-		w.refuses(errNoEffect, Close{3}, five[4])
-		w.refuses(errNoEffect, Stall{3}, five[0])
-		w.submit(Close{2}, five...)
-		stalled := vouchers < 3
-		if r := w.round(3); r.Closed.IsZero() || r.Agreed != stalled || r.Verdict != nil {
-			t.Fatalf("with %d vouchers, round 3 is %+v while round 2 is audited", vouchers, r)
-		}
-		w.submit(VerdictVote{3, published}, five...)
-		w.submit(VerdictVote{2, published}, five...)
-		if got := w.round(3).Verdict.Outcome; (got == record.Stalled) != stalled {
-			t.Errorf("with %d vouchers, the round is %v", vouchers, got)
-		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -41,7 +40,7 @@ func (w *testLedger) publishRounds(rounds int, present ...uint32) {
 		round := w.NextToClose()
 		for _, n := range present {
 			id, _ := w.member(n)
-			w.submit(Holdings{round, members(id, id, byte(round))}, five...)
+			w.pass(1, roster(round, dealers(id, id, byte(round))), five...)
 		}
 		w.finish(round, published)
 		w.reload()
@@ -68,8 +67,8 @@ func TestOnlyPublishedRoundsMakeAnAbsence(t *testing.T) {
 		w.finish(w.NextToClose(), record.Verdict{Outcome: record.TooFew})
 	}
 	for played := 1; played <= 50; played++ {
-		w.submit(Holdings{w.NextToClose(), members(1, 1, 0)}, five...)
-		w.submit(Holdings{w.NextToClose(), members(2, 2, 0)}, 6, 7) // two liars keep nobody alive
+		w.pass(1, roster(w.NextToClose(), dealers(1, 1, 0)), five...)
+		w.pass(1, roster(w.NextToClose(), dealers(2, 2, 0)), 6, 7) // two liars keep nobody alive
 		w.publishRounds(1)
 		if w.ExpiredClients() != played/50 {
 			t.Fatalf("after %d rounds, %d are away", played, w.ExpiredClients())
@@ -78,7 +77,7 @@ func TestOnlyPublishedRoundsMakeAnAbsence(t *testing.T) {
 	if c, _ := w.Client(1); c.Standing != federation.Enrolled {
 		t.Error("the member who took part has expired")
 	}
-	w.refuses(errNoEffect, Holdings{w.NextToClose(), members(2, 2, 0)}, 1)
+	w.refuses(errNoEffect, roster(w.NextToClose(), dealers(2, 2, 0)), 1)
 }
 
 func TestAMemberRejoinsWithItsKeyAlone(t *testing.T) {
@@ -106,7 +105,7 @@ func TestAMemberRejoinsWithItsKeyAlone(t *testing.T) {
 		t.Errorf("%d members have used %d invitations", w.Clients(), w.newsrooms[0].Used)
 	}
 	w.wantStanding(2, federation.Enrolled)
-	w.refuses(errNoEffect, Holdings{w.NextToClose(), members(2, 2, 0)}, 1) // one number, so one header a round
+	w.refuses(errNoEffect, roster(w.NextToClose(), dealers(2, 2, 0)), 1) // one number, so one header a round
 
 	// Two liars who could bring everyone back would use up the numbers.
 	w.publishRounds(sweepsPerAbsence+1, 1)
@@ -118,7 +117,7 @@ func TestTheTicketDependsOnEveryHeader(t *testing.T) {
 	var tickets [2]federation.Ticket
 	for i := range tickets {
 		w := withShortAbsence(t, 2)
-		w.submit(Holdings{2, append(members(1, 1, 0), members(2, 2, byte(i))...)}, five...)
+		w.pass(1, roster(2, dealers(1, 1, 0), dealers(2, 2, byte(i))), five...)
 		w.publishRounds(1)
 		tickets[i] = w.Ticket()
 	}
@@ -127,16 +126,15 @@ func TestTheTicketDependsOnEveryHeader(t *testing.T) {
 	}
 }
 
-// A server takes a packet on a chain that its sealing key knows without looking at the signature.
 func TestTrapANumberOutlivesEveryKeyThatKnewItsMember(t *testing.T) {
 	w := withShortAbsence(t, 2)
 	w.publishRounds(sweepsPerAbsence, 1)
 	last := w.NextToClose()
-	w.submit(Close{last}, five...)
-	w.submit(Close{last + 1}, five...)
+	w.submit(Close{Round: last}, five...)
+	w.submit(Close{Round: last + 1}, five...)
 	w.submit(SealingKey{2, []byte("never replaced")}, 1) // as late as can be, for a server that is behind to use it
-	w.submit(VerdictVote{last, published}, five...)
-	w.submit(VerdictVote{last + 1, published}, five...)
+	w.submit(VerdictVote{last, published, nil}, five...)
+	w.submit(VerdictVote{last + 1, published, nil}, five...)
 	w.confirm(last)
 	w.confirm(last + 1)
 	w.wantStanding(2, federation.Expired)
@@ -162,18 +160,16 @@ func TestTrapANumberOutlivesEveryKeyThatKnewItsMember(t *testing.T) {
 func TestAFullFederationGetsItsNumbersBack(t *testing.T) {
 	w := withShortAbsence(t, 2)
 	w.publishRounds(sweepsPerAbsence+1, 1)
-	full := append(slices.Clone(w.leases), make([]lease, MaxClients-2)...)
-	few := w.leases
-	w.leases = full
+	w.leases.size = MaxClients
 	if w.CanRejoin(w.rejoin(2).Requests[0]) != ErrFull {
 		t.Error("there is a number beyond the last")
 	}
-	w.leases = few
+	w.leases.size = 2
 	w.publishRounds(quarantineRounds, 1)
-	w.leases = append(w.leases, full[2:]...)
+	w.leases.size = MaxClients
 	w.submit(w.rejoin(2), 1)
-	if len(w.leases) != MaxClients {
-		t.Errorf("%d numbers", len(w.leases))
+	if w.leases.size != MaxClients {
+		t.Errorf("%d numbers", w.leases.size)
 	}
 	w.wantStanding(2, federation.Enrolled)
 }
@@ -209,8 +205,8 @@ func TestExpiryLiftsNoBar(t *testing.T) {
 
 func TestTrapARemovalTakesFiveAndAltersNoRound(t *testing.T) {
 	w := withShortAbsence(t, 3)
-	w.submit(Holdings{2, members(1, 2, 0)}, five...)
-	w.submit(Holdings{3, members(1, 1, 0)}, 1, 2, 3, 4)
+	w.pass(1, roster(2, dealers(1, 2, 0)), five...)
+	waiting := w.pass(1, roster(3, dealers(1, 1, 0)), 1, 2, 3, 4)
 	lapsing := w.removalVote(1)
 	lapsing.Expires = w.clock.Add(time.Second)
 	w.submit(lapsing, 5)
@@ -230,9 +226,11 @@ func TestTrapARemovalTakesFiveAndAltersNoRound(t *testing.T) {
 	w.submit(w.removalVote(1), 1)
 	w.reload()
 	w.wantStanding(1, federation.Removed)
-	w.refuses(errNoEffect, Holdings{3, members(1, 1, 0)}, 5)
-	if c, _ := w.Client(1); c.Key == nil || !slices.Equal(w.admitted(2), members(1, 2, 0)) || !slices.Equal(w.admitted(3), []receipt.SubmissionID{}) {
-		t.Errorf("admitted %v, then %v", w.admitted(2), w.admitted(3))
+	w.refuses(errNoEffect, waiting, 5)
+	w.wantAdmitted(2, 1, 2)
+	w.wantAdmitted(3)
+	if c, _ := w.Client(1); c.Key == nil {
+		t.Error("its key is forgotten")
 	}
 	if done, open := w.Removals(), w.PendingRemovals(); len(done) != 1 || done[0].Serial != 1 || done[0].Round != 2 || len(open) != 1 || open[0].Serial != 2 {
 		t.Errorf("carried %+v, pending %+v", done, open)

@@ -10,11 +10,15 @@ import (
 type Move struct{ To federation.Addresses }
 
 // Every client downloads every move, so moves are limited by a token bucket. A server may make
-// moveBurst moves at once, to allow for typing mistakes, and then one every roundsPerMove rounds.
+// moveBurst moves at once, to allow for typing mistakes, and then one every pacesPerMove paces.
 const (
-	moveBurst     = 3
-	roundsPerMove = 1000
+	moveBurst    = 3
+	pacesPerMove = 1000
 )
+
+func (l *Ledger) roundsPerMove() uint64 {
+	return uint64(max(pacesPerMove*l.fed.Pace()/l.fed.Period, 1))
+}
 
 // moveState is a server's last committed change of address. The federation file is ignored:
 // every replica of the ledger must agree, and the servers' copies of that file may differ.
@@ -50,7 +54,7 @@ func (e Move) check(l *Ledger, from int) error {
 	switch state := &l.servers[from-1].moves; {
 	case e.To.Version <= max(state.addresses.Version, federation.FirstVersion):
 		return errNoEffect
-	case state.bucketFullAtRound > l.NextToClose()+(moveBurst-1)*roundsPerMove:
+	case state.bucketFullAtRound > l.NextToClose()+(moveBurst-1)*l.roundsPerMove():
 		return errRateLimited
 	}
 	return l.fed.Server(from).VerifyAddresses(e.To)
@@ -58,7 +62,7 @@ func (e Move) check(l *Ledger, from int) error {
 
 func (e Move) apply(l *Ledger, from int) {
 	state := &l.servers[from-1].moves
-	state.addresses, state.bucketFullAtRound = e.To, max(state.bucketFullAtRound, l.NextToClose())+roundsPerMove
+	state.addresses, state.bucketFullAtRound = e.To, max(state.bucketFullAtRound, l.NextToClose())+l.roundsPerMove()
 }
 
 // NextToClose returns the first round that has not closed, whether or not it has terms yet.

@@ -51,7 +51,7 @@ func TestAServerMovesSeldom(t *testing.T) {
 	w := openedLedger(t, federationtest.Options{}, 0)
 	version := uint64(federation.FirstVersion)
 	for _, c := range []struct{ rounds, moves uint64 }{
-		{0, moveBurst}, {roundsPerMove - 1, 0}, {1, 1}, {100 * roundsPerMove, moveBurst},
+		{0, moveBurst}, {pacesPerMove - 1, 0}, {1, 1}, {100 * pacesPerMove, moveBurst},
 	} {
 		w.firstRound += c.rounds
 		w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot()))

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
 )
 
 // Why an enrolment is refused.
@@ -44,14 +44,14 @@ type Newsroom struct {
 // registry lists newsrooms and clients, in order of arrival, with indexes.
 type registry struct {
 	newsrooms []Newsroom
-	clients   []client // everyone who has ever enrolled
-	removals  []carriedRemoval
+	clients   paged[client]               // everyone who has ever enrolled
+	latest    paged[submission.Admission] // of each client, under whatever number
+	removals  []carriedRemoval            // no item ever changes
 	numberPool
 
-	// The values of these maps are indexes into newsrooms and clients.
-	newsroomByKey      map[[32]byte]uint32
-	clientByKey        map[[32]byte]uint32
-	clientByInvitation map[invitation]uint32
+	newsroomByKey      map[[32]byte]uint32 // indexes into newsrooms
+	clientByKey        index[[32]byte]
+	clientByInvitation index[invitation]
 }
 
 // A client is one member: its key and its invitation, for good.
@@ -60,7 +60,6 @@ type client struct {
 	invitation
 	ban    federation.Standing // Excluded, Removed or zero
 	number uint32              // zero once it has expired
-	last   receipt.Admission
 }
 
 type invitation struct {
@@ -71,25 +70,49 @@ type invitation struct {
 func newRegistry() registry {
 	return registry{
 		newsroomByKey:      map[[32]byte]uint32{},
-		clientByKey:        map[[32]byte]uint32{},
-		clientByInvitation: map[invitation]uint32{},
+		clientByKey:        index[[32]byte]{keyOf: func(c *client) [32]byte { return c.key }},
+		clientByInvitation: index[invitation]{keyOf: func(c *client) invitation { return c.invitation }},
 	}
 }
 
-func indexOfKey(index map[[32]byte]uint32, key []byte) (uint32, bool) {
+// share returns all that a snapshot needs of the registry as it is now.
+func (r *registry) share() registry {
+	shared := registry{
+		newsrooms: slices.Clone(r.newsrooms), clients: r.clients.share(), latest: r.latest.share(),
+		removals: r.removals, numberPool: r.numberPool,
+	}
+	shared.leases, shared.recents = r.leases.share(), r.recents.share()
+	return shared
+}
+
+func (r *registry) newsroomWithKey(key []byte) (uint32, bool) {
 	if len(key) != ed25519.PublicKeySize {
 		return 0, false
 	}
-	n, ok := index[[32]byte(key)]
+	n, ok := r.newsroomByKey[[32]byte(key)]
 	return n, ok
 }
 
-// client returns the member that has a number, or had it last.
+func (r *registry) memberWithKey(key []byte) (uint32, bool) {
+	if len(key) != ed25519.PublicKeySize {
+		return 0, false
+	}
+	return r.clientByKey.find(&r.clients, [32]byte(key))
+}
+
+func (r *registry) memberWithInvitation(newsroom, serial uint32) (uint32, bool) {
+	return r.clientByInvitation.find(&r.clients, invitation{newsroom, serial})
+}
+
+// isLeased reports whether any member has ever had a number.
+func (r *registry) isLeased(id uint32) bool { return id != 0 && id <= r.leases.size }
+
+// client returns the member that has a number, or had it last. The caller must not change it.
 func (r *registry) client(id uint32) *client {
-	if id == 0 || id > uint32(len(r.leases)) {
+	if !r.isLeased(id) {
 		return nil
 	}
-	return &r.clients[r.leases[id-1].member]
+	return r.clients.at(r.leases.at(id - 1).member)
 }
 
 // standing returns the standing of c, as the holder of number id.
@@ -105,19 +128,25 @@ func (r *registry) standing(c *client, id uint32) federation.Standing {
 	return federation.Enrolled
 }
 
-func (l *Ledger) addClient(c client) { l.assignNumber(l.addUnnumbered(c)) }
+func (l *Ledger) addClient(c client) { l.indexFrom(l.addUnindexed(c)) }
 
-// addUnnumbered adds a member without a number, and returns its index.
-func (r *registry) addUnnumbered(c client) uint32 {
-	i := uint32(len(r.clients))
-	r.clients = append(r.clients, c)
-	r.clientByKey[c.key], r.clientByInvitation[c.invitation] = i, i
-	r.newsrooms[c.newsroom].Used++
-	return i
+func (l *Ledger) addUnindexed(c client) (member uint32) {
+	member = l.clients.push(c)
+	l.latest.push(submission.Admission{})
+	l.assignNumber(member)
+	return member
+}
+
+// indexFrom indexes and counts the members from first on. It reports whether every key and invitation appears once.
+func (r *registry) indexFrom(first uint32) bool {
+	for member := first; member < r.clients.size; member++ {
+		r.newsrooms[r.clients.at(member).newsroom].Used++
+	}
+	return r.clientByKey.update(&r.clients) && r.clientByInvitation.update(&r.clients)
 }
 
 func (r *registry) setNewsroom(n Newsroom) {
-	if i, ok := indexOfKey(r.newsroomByKey, n.Key); ok {
+	if i, ok := r.newsroomWithKey(n.Key); ok {
 		old := r.newsrooms[i]
 		n.Used, n.Cancelled = old.Used, old.Cancelled.With(SerialRange{n.Quota + 1, old.Quota})
 		r.newsrooms[i] = n
@@ -138,19 +167,19 @@ func (l *Ledger) Client(id uint32) (Client, bool) {
 
 // Lookup returns the standing of a key, and its number if it has one.
 func (l *Ledger) Lookup(key ed25519.PublicKey) (uint32, federation.Standing) {
-	i, ok := indexOfKey(l.clientByKey, key)
+	i, ok := l.memberWithKey(key)
 	if !ok {
 		return 0, federation.Unknown
 	}
-	c := &l.clients[i]
+	c := l.clients.at(i)
 	return c.number, l.standing(c, c.number)
 }
 
 // Clients returns how many members have a number.
-func (l *Ledger) Clients() int { return len(l.leases) - len(l.freeNumbers) }
+func (l *Ledger) Clients() int { return int(l.leases.size) - len(l.freeNumbers) }
 
 // ExpiredClients returns how many members have expired.
-func (l *Ledger) ExpiredClients() int { return len(l.clients) - l.Clients() }
+func (l *Ledger) ExpiredClients() int { return int(l.clients.size) - l.Clients() }
 
 // Newsrooms returns every newsroom, oldest first.
 func (l *Ledger) Newsrooms() []Newsroom { return slices.Clone(l.newsrooms) }
@@ -158,9 +187,9 @@ func (l *Ledger) Newsrooms() []Newsroom { return slices.Clone(l.newsrooms) }
 // CanEnrol says why e would be refused now, if it would. It does not check
 // e's signatures: see [federation.Enrolment.Verify].
 func (l *Ledger) CanEnrol(e federation.Enrolment) error {
-	_, enrolled := indexOfKey(l.clientByKey, e.Client)
-	i, known := indexOfKey(l.newsroomByKey, e.Newsroom)
-	_, used := l.clientByInvitation[invitation{i, e.Serial}]
+	_, enrolled := l.memberWithKey(e.Client)
+	i, known := l.newsroomWithKey(e.Newsroom)
+	_, used := l.memberWithInvitation(i, e.Serial)
 	switch {
 	case enrolled:
 		return errEnrolled
@@ -174,7 +203,7 @@ func (l *Ledger) CanEnrol(e federation.Enrolment) error {
 		return ErrSuspended
 	case e.Serial == 0 || e.Serial > uint32(l.newsrooms[i].Quota):
 		return errOverQuota
-	case l.nextNumber() == 0 || len(l.clients) >= MaxEnrolled:
+	case l.nextNumber() == 0 || l.clients.size >= MaxEnrolled:
 		return ErrFull
 	}
 	return nil
@@ -195,13 +224,17 @@ func (e Enrol) apply(l *Ledger, from int) {
 		if l.CanEnrol(enrolment) != nil {
 			continue
 		}
-		if enrolment.Verify(l.fed) != nil {
+		if !l.verifier.genuine(enrolment) {
 			l.servers[from-1].spent.relayedForgery = true
 			return
 		}
-		newsroom, _ := indexOfKey(l.newsroomByKey, enrolment.Newsroom)
-		l.addClient(client{key: [32]byte(enrolment.Client), invitation: invitation{newsroom, enrolment.Serial}})
+		l.addClient(l.clientOf(enrolment))
 	}
+}
+
+func (l *Ledger) clientOf(e federation.Enrolment) client {
+	newsroom, _ := l.newsroomWithKey(e.Newsroom)
+	return client{key: [32]byte(e.Client), invitation: invitation{newsroom, e.Serial}}
 }
 
 func (m NewsroomVote) newsroom() Newsroom {
@@ -219,7 +252,7 @@ func (m NewsroomVote) expiry() time.Time { return m.Expires }
 
 func (m NewsroomVote) check(l *Ledger, from int) error {
 	var current uint64
-	i, known := indexOfKey(l.newsroomByKey, m.Newsroom)
+	i, known := l.newsroomWithKey(m.Newsroom)
 	if known {
 		current = l.newsrooms[i].Version
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // This file revokes invitations. A newsroom can cancel an unused invitation. After use, it takes
-// five votes to remove the member (docs/protocol.md, "Members").
+// five votes to remove the member (docs/protocol/ledger.md, "Members").
 
 // maxRanges is how many separate ranges a newsroom's cancelled serials may form.
 const maxRanges = 4096
@@ -60,15 +60,15 @@ func (e Cancel) apply(l *Ledger, _ int) {
 func (l *Ledger) InvitationStates(
 	newsroom ed25519.PublicKey, first, count int,
 ) (n Newsroom, states []federation.InvitationState, known bool) {
-	i, known := indexOfKey(l.newsroomByKey, newsroom)
+	i, known := l.newsroomWithKey(newsroom)
 	if !known {
 		return n, nil, false
 	}
 	n = l.newsrooms[i]
 	for serial := first; serial < first+count; serial++ {
 		state := federation.InvitationUnused
-		switch member, used := l.clientByInvitation[invitation{i, uint32(serial)}]; {
-		case used && l.clients[member].ban == federation.Removed:
+		switch member, used := l.memberWithInvitation(i, uint32(serial)); {
+		case used && l.clients.at(member).ban == federation.Removed:
 			state = federation.InvitationRemoved
 		case used:
 			state = federation.InvitationUsed
@@ -108,7 +108,7 @@ func (e RemovalVote) expiry() time.Time { return e.Expires }
 // removalTarget returns the index of the member that a vote is about.
 func (l *Ledger) removalTarget(e RemovalVote) (uint32, bool) {
 	newsroom, known := l.newsroomByKey[e.Newsroom]
-	member, used := l.clientByInvitation[invitation{newsroom, e.Serial}]
+	member, used := l.memberWithInvitation(newsroom, e.Serial)
 	return member, known && used
 }
 
@@ -117,7 +117,7 @@ func (e RemovalVote) check(l *Ledger, from int) error {
 	switch err := l.removalVotes.check(e, from, l.voteTime()); {
 	case !exists:
 		return errors.New("nobody has joined with that invitation: check its number with the newsroom, which can cancel an unused one by itself")
-	case l.clients[member].ban != 0:
+	case l.clients.at(member).ban != 0:
 		return errors.New("that member is out for good already, so there is nothing more to do")
 	case err != nil:
 		return err
@@ -134,7 +134,7 @@ func (e RemovalVote) apply(l *Ledger, from int) {
 	l.servers[from-1].spent.votes++
 	if l.removalVotes.cast(e, from).quorum() {
 		member, _ := l.removalTarget(e)
-		l.clients[member].ban = federation.Removed
+		l.clients.edit(member).ban = federation.Removed
 		l.removals = append(l.removals, carriedRemoval{member, l.NextToClose()})
 		l.removalVotes.deleteFunc(e.SameMotion)
 	}
@@ -155,7 +155,7 @@ type Removal struct {
 }
 
 func (l *Ledger) removalOf(member uint32, round uint64, servers []int) Removal {
-	c := l.clients[member]
+	c := l.clients.at(member)
 	n := l.newsrooms[c.newsroom]
 	return Removal{n.Name, n.Key, c.serial, round, servers}
 }

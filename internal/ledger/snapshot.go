@@ -1,28 +1,52 @@
 package ledger
 
 import (
-	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"errors"
-	"maps"
-	"slices"
+	"io"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// Snapshot encodes the whole state (docs/protocol.md, "Snapshots").
+// Snapshot encodes the whole state (docs/protocol/ledger.md, "Snapshots").
 func (l *Ledger) Snapshot() []byte {
-	return coder.Append(make([]byte, 0, 64<<10+52*len(l.clients)+96*len(l.leases)), l.serialize)
+	return coder.Append(make([]byte, 0, 64<<10+l.Size()), l.serialize)
 }
+
+// DeferSnapshot returns what writes the present state as [Ledger.Snapshot] would, however the ledger has changed
+// by then. It takes time in proportion to the crowds of the unpublished rounds, and not to the members. It may run
+// beside readers, but not beside itself.
+func (l *Ledger) DeferSnapshot() (write func(io.Writer) error) {
+	start, middle, end := coder.Append(nil, l.serializeEraStart), coder.Append(nil, l.serializeMiddle), coder.Append(nil, l.serializeEnd)
+	members := &Ledger{fed: l.fed, registry: l.registry.share(), firstRound: l.firstRound, numClosed: l.numClosed}
+	for _, r := range l.rounds {
+		members.rounds = append(members.rounds, &round{dealingsEnded: r.dealingsEnded})
+	}
+	return func(w io.Writer) error {
+		return coder.Write(w, func(c *coder.Coder) {
+			c.Fixed(start)
+			members.registry.serialize(c)
+			c.Fixed(middle)
+			members.serializeRecent(c)
+			c.Fixed(end)
+		})
+	}
+}
+
+// Size returns how many bytes a snapshot takes for the members while all are absent. It never falls.
+func (l *Ledger) Size() int { return 51*int(l.clients.size) + 9*int(l.leases.size) }
+
+// Scale returns by how much the log's blocks and rates are enlarged, from 1 to 4. So a small federation needs
+// no links that could carry a liar's flood in a large one. It never falls.
+func (l *Ledger) Scale() int { return min(1+int(l.leases.size)/150_000, 4) }
 
 // Restore is the inverse of [Ledger.Snapshot]. It refuses a state that would
 // crash the ledger, but cannot detect a false state: for that, three servers must vouch for it.
 func Restore(fed *federation.Federation, snapshot []byte) (*Ledger, error) {
-	l := &Ledger{fed: fed, sliceSize: SliceSize}
+	l := newEmpty(fed)
 	if !coder.Parse(snapshot, l.serialize) || !l.reindex() {
 		return nil, errors.New("the ledger's snapshot is damaged, or of another federation or version")
 	}
@@ -31,14 +55,26 @@ func Restore(fed *federation.Federation, snapshot []byte) (*Ledger, error) {
 
 // serialize begins with what an era snapshot has, version and all. The log's files have their own version.
 func (l *Ledger) serialize(c *coder.Coder) {
-	l.serializeEra(c)
+	l.serializeEraStart(c)
+	l.registry.serialize(c)
+	l.serializeMiddle(c)
+	l.serializeRecent(c)
+	l.serializeEnd(c)
+}
+
+func (l *Ledger) serializeMiddle(c *coder.Coder) {
+	l.serializeEraEnd(c)
 	l.clockState.serialize(c)
+	if l.fed.Long() {
+		l.servedState.serialize(c)
+	}
 	for n := 1; n <= federation.Size; n++ {
 		l.serializeServer(c, n)
 	}
 	l.serializeRounds(c)
-	l.eraChange.serialize(c, l.fed)
 }
+
+func (l *Ledger) serializeEnd(c *coder.Coder) { l.eraChange.serialize(c, l.fed) }
 
 func (r *registry) serialize(c *coder.Coder) {
 	coder.List(c, &r.newsrooms, federation.MaxNewsrooms, 1, func(n *Newsroom) {
@@ -50,7 +86,7 @@ func (r *registry) serialize(c *coder.Coder) {
 		n.Cancelled.serialize(c)
 		c.Require(n.Validate() == nil)
 	})
-	coder.List(c, &r.clients, MaxEnrolled, 1, func(member *client) {
+	r.clients.serialize(c, MaxEnrolled, func(i uint32, member *client) {
 		c.Fixed(member.key[:])
 		coder.Number(c, &member.newsroom, 2)
 		coder.Number(c, &member.serial, 4)
@@ -59,16 +95,20 @@ func (r *registry) serialize(c *coder.Coder) {
 		if excluded && c.Reading() {
 			member.ban = federation.Excluded
 		}
-		c.Uint64(&member.last.Round)
-		c.Fixed(member.last.Header[:])
+		if c.Reading() {
+			r.latest.push(submission.Admission{})
+		}
+		last := r.latest.at(i)
+		c.Uint64(&last.Round)
+		c.Fixed(last.Header[:])
 		c.Require(int(member.newsroom) < len(r.newsrooms))
 	})
-	coder.List(c, &r.removals, len(r.clients), 1, func(removal *carriedRemoval) {
+	coder.List(c, &r.removals, int(r.clients.size), 1, func(removal *carriedRemoval) {
 		c.Uint32(&removal.member)
 		c.Uint64(&removal.round)
-		c.Require(int64(removal.member) < int64(len(r.clients)))
+		c.Require(removal.member < r.clients.size)
 	})
-	r.numberPool.serialize(c, len(r.clients))
+	r.numberPool.serialize(c, r.clients.size)
 }
 
 func (l *Ledger) serializeServer(c *coder.Coder, n int) {
@@ -97,42 +137,35 @@ func (l *Ledger) serializeRounds(c *coder.Coder) {
 		}
 		r := l.rounds[i]
 		serializeTerms(c, &r.terms)
+		c.Uint64(&r.dealingsEnded)
 		serializeBuckets(c, &r.buckets)
 		switch {
 		case i < l.numDecided:
+			r.serializeBatches(c)
 			c.Time(&r.closedAt)
 			c.Time(&r.decidedAt)
-			serializeOptionalVerdict(c, &r.verdict)
+			serializeOptional(c, &r.verdict, serializeVerdict)
 			c.Require(r.verdict != nil)
 			r.commitments.serialize(c)
 			r.openedHashes.serialize(c)
 			coder.Number(c, &r.voidVotes, 1)
 		case i < l.numClosed:
+			r.serializeBatches(c)
 			c.Time(&r.closedAt)
 			coder.Number(c, &r.giveUpVotes, 1)
 			for k := range r.ballots {
 				c.Fixed(r.ballots[k][:])
 			}
-			serializeOptionalVerdict(c, &r.agreedVerdict)
+			serializeOptional(c, &r.agreedVerdict, serializeVerdict)
+			r.verdictParts.serialize(c)
 			r.commitments.serialize(c)
 			r.auditHashes.serialize(c)
 			coder.Number(c, &r.voidVotes, 1)
 		default:
-			coder.Number(c, &r.closeVotes, 1)
-			coder.Number(c, &r.vouchers, 1)
-			r.admission.serialize(c)
-			for k := range r.namedAbsent {
-				coder.Number(c, &r.namedAbsent[k], 1)
-			}
+			r.closeVotes.serialize(c)
+			l.serializeAdmission(c, r, l.firstRound+uint64(i))
 		}
 	}
-}
-
-func serializeBuckets(c *coder.Coder, buckets *[][]receipt.SubmissionID) {
-	coder.List(c, buckets, maxAdmitted, 1, func(b *[]receipt.SubmissionID) {
-		serializeSubmissionIDs(c, b, receipt.MaxBucketSize)
-		c.Require(len(*b) > 0)
-	})
 }
 
 func serializeTerms(c *coder.Coder, t *record.Terms) {
@@ -144,67 +177,19 @@ func serializeTerms(c *coder.Coder, t *record.Terms) {
 	}
 }
 
-func serializeOptionalVerdict(c *coder.Coder, p **record.Verdict) {
-	present := *p != nil
-	c.Bool(&present)
-	if !present {
-		return
-	}
-	if c.Reading() {
-		*p = new(record.Verdict)
-	}
-	serializeVerdict(c, *p)
-}
-
-func (a *admission) serialize(c *coder.Coder) {
-	for i := range a.cost {
-		coder.Number(c, &a.cost[i], 4)
-	}
-	for i := range a.countedContributions {
-		coder.Number(c, &a.countedContributions[i], 1)
-	}
-	coder.List(c, &a.counted, MaxClients+1, 1, func(s *serverSet) { coder.Number(c, s, 1) })
-
-	members := slices.SortedFunc(maps.Keys(a.holders), compareMembers)
-	coder.Length(c, &members, federation.Size*maxAdmitted, 1)
-	if c.Reading() {
-		a.holders = make(map[receipt.SubmissionID]serverSet)
-	}
-	for i := 0; i < len(members) && !c.Failed(); i++ {
-		serializeSubmissionID(c, &members[i])
-		c.Require(i == 0 || compareMembers(members[i-1], members[i]) < 0)
-		holders := a.holders[members[i]]
-		coder.Number(c, &holders, 1)
-		if c.Reading() {
-			a.holders[members[i]] = holders
-		}
-	}
-}
-
-func compareMembers(a, b receipt.SubmissionID) int {
-	if a.Client != b.Client {
-		return cmp.Compare(a.Client, b.Client)
-	}
-	return bytes.Compare(a.Header[:], b.Header[:])
-}
-
 // reindex rebuilds what a snapshot leaves out, and reports whether every key
 // and invitation appears once.
 func (l *Ledger) reindex() bool {
-	newsrooms, clients, removed, numbers := l.newsrooms, l.clients, l.removals, l.numberPool
-	l.registry = newRegistry()
-	l.removals, l.numberPool = removed, numbers
+	newsrooms := l.newsrooms
+	l.newsrooms = nil
 	for _, n := range newsrooms {
 		l.setNewsroom(n)
 	}
 	if len(l.newsrooms) != len(newsrooms) {
 		return false
 	}
-	for _, c := range clients {
-		l.addUnnumbered(c)
+	for _, r := range l.removals {
+		l.clients.edit(r.member).ban = federation.Removed
 	}
-	for _, r := range removed {
-		l.clients[r.member].ban = federation.Removed
-	}
-	return len(l.clientByKey) == len(clients) && len(l.clientByInvitation) == len(clients) && l.reindexNumbers()
+	return l.indexFrom(0) && l.reindexNumbers()
 }

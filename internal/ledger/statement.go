@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -16,14 +15,17 @@ import (
 // These limits keep every statement within MaxStatement.
 const (
 	MaxStatement  = 64 << 10
-	MaxHoldings   = 1800    // submissions in one [Holdings]
-	MaxEnrolments = 224     // enrolments in one [Enrol]
-	MaxSealingKey = 1216    // bytes: ML-KEM-768 and X25519
-	MaxClients    = 500_000 // client numbers: one bit each in a [VerdictVote]
+	MaxEnrolments = 224  // enrolments in one [Enrol]
+	MaxSealingKey = 1216 // bytes: ML-KEM-768 and X25519
 )
 
-// MaxEnrolled is how many invitations can ever be used. A snapshot has 51 bytes for each.
-const MaxEnrolled = 10_000_000
+// These limits keep a snapshot within 4 GiB.
+const (
+	// MaxClients is how many members can have a number at once.
+	MaxClients = 10_000_000
+	// MaxEnrolled is how many invitations can ever be used.
+	MaxEnrolled = federation.MaxQuota
+)
 
 // A Statement is something that one server says to all, through the log. It is a
 // value of one of the types in statementKinds, never a pointer.
@@ -38,25 +40,11 @@ type Statement interface {
 	apply(l *Ledger, from int)
 }
 
-// Holdings says that the server has checked these submissions, and has their
-// headers and seeds on disk.
-type Holdings struct {
-	Round       uint64
-	Submissions []receipt.SubmissionID
-}
-
-// Close says that the round's deadline has passed by the server's clock, and that
-// the server was taking uploads while clients were sending them.
-type Close struct{ Round uint64 }
-
-// Stall is a vote to close by a server that was not taking uploads for all the time that
-// clients were sending them.
-type Stall struct{ Round uint64 }
-
-// VerdictVote gives the result of the server's audit of a round.
+// VerdictVote gives the result of the server's audit of a round. See [NewVote].
 type VerdictVote struct {
 	Round   uint64
-	Verdict record.Verdict
+	Verdict record.Verdict // with only the first piece of the convicted
+	Pieces  [][32]byte     // the hashes of the [Convictions] that have the rest
 }
 
 // GiveUp says that a round has waited too long for its verdict.
@@ -88,38 +76,27 @@ type NewsroomVote struct {
 
 // statementKinds has a zero value of each type of statement, at the index of its kind.
 var statementKinds = []Statement{
-	1: Holdings{}, Close{}, VerdictVote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, NewsroomVote{},
-	9:  Commit{},
-	11: Move{}, Stall{}, Opened{}, VoidVote{}, Audited{},
+	1: Roster{}, Close{}, VerdictVote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, NewsroomVote{},
+	Commit{}, Convictions{}, Move{}, Answers{}, Opened{}, VoidVote{}, Audited{}, Rootless{}, Able{},
 	19: ClockVote{},
 	20: ChangeVote{}, SuccessionSignature{}, Rejoin{}, Cancel{}, RemovalVote{},
-	26: Absent{}, Withholding{},
+	27: Withholding{},
 }
 
-func (Holdings) kind() uint8     { return 1 }
-func (Close) kind() uint8        { return 2 }
 func (VerdictVote) kind() uint8  { return 3 }
 func (GiveUp) kind() uint8       { return 4 }
 func (Published) kind() uint8    { return 5 }
 func (SealingKey) kind() uint8   { return 6 }
 func (Enrol) kind() uint8        { return 7 }
 func (NewsroomVote) kind() uint8 { return 8 }
-func (Stall) kind() uint8        { return 12 }
 
-func (e Close) serialize(c *coder.Coder) Statement     { coder.Number(c, &e.Round, 8); return e }
-func (e Stall) serialize(c *coder.Coder) Statement     { coder.Number(c, &e.Round, 8); return e }
 func (e GiveUp) serialize(c *coder.Coder) Statement    { coder.Number(c, &e.Round, 8); return e }
 func (e Published) serialize(c *coder.Coder) Statement { coder.Number(c, &e.Round, 8); return e }
-
-func (e Holdings) serialize(c *coder.Coder) Statement {
-	coder.Number(c, &e.Round, 8)
-	serializeSubmissionIDs(c, &e.Submissions, MaxHoldings)
-	return e
-}
 
 func (e VerdictVote) serialize(c *coder.Coder) Statement {
 	coder.Number(c, &e.Round, 8)
 	serializeVerdict(c, &e.Verdict)
+	coder.List(c, &e.Pieces, maxPieces, 32, func(hash *[32]byte) { c.Fixed(hash[:]) })
 	c.Require(!decidedByLedger(e.Verdict.Outcome))
 	return e
 }
@@ -176,7 +153,7 @@ func Sign(fed *federation.Federation, key *federation.ServerKey, e Statement) []
 }
 
 // signedBytes hashes the body first: SHA-256 is in hardware where Ed25519's
-// SHA-512 is not, and a round has 13 MB of holdings. It names the era, or an
+// SHA-512 is not, and a round has megabytes of rosters. It names the era, or an
 // old sealing key could be replayed into a new ledger.
 func signedBytes(fed *federation.Federation, body []byte) []byte {
 	id := fed.EraID()
@@ -212,5 +189,5 @@ func Parse(fed *federation.Federation, raw []byte) (Signed, error) {
 
 // decidedByLedger reports whether an outcome comes from the ledger's own rules, and not from an audit.
 func decidedByLedger(o record.Outcome) bool {
-	return o == record.Opening || o == record.GaveUp || o == record.Stalled || o == record.Voided
+	return o == record.Opening || o == record.GaveUp || o == record.Stalled || o == record.Voided || o == record.RootsLost
 }

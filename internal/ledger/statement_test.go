@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"flag"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/batch"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/record"
@@ -34,15 +36,17 @@ func vectorBlocks(fed *federationtest.Federation) [][]Signed {
 	return [][]Signed{
 		from(SealingKey{1, []byte("sealing key")}, seven...),
 		from(enrol(fed.Invite(1).Enrol(secretKey(1)), fed.Invite(2).Enrol(secretKey(2))), 6),
-		slices.Concat(from(Holdings{2, append(members(1, 2, 0), contributions(1, 3, 0)...)}, five...), from(Published{0}, five...)),
-		slices.Concat(from(Close{2}, five...), from(Close{3}, five...)),
-		slices.Concat(from(VerdictVote{2, verdict}, five...), from(VerdictVote{3, published}, 1), from(GiveUp{3}, 7)),
+		slices.Concat(passedBy(fed.Federation, 1, roster(2, dealers(1, 2, 0), contribution(1, 0)), five...), from(Published{0}, five...)),
+		slices.Concat(passedBy(fed.Federation, 2, roster(3, after(9, bare(1, 1, 2))), five...),
+			passedBy(fed.Federation, 3, roster(3, after(0, bare(1, 1, 3)), dealers(2, 2, 3)), 1, 2, 3, 4)),
+		slices.Concat(from(Close{Round: 2}, five...), from(Close{3, seventh}, five...)),
+		slices.Concat(from(VerdictVote{2, verdict, nil}, five...), from(VerdictVote{3, published, nil}, 1), from(GiveUp{3}, 7)),
 		slices.Concat(from(Commit{3, 0, [32]byte{1}}, 4, 2), from(Commit{3, 1, [32]byte{2}}, 3), from(Commit{Round: 3, Reveal: 2}, 7)),
-		slices.Concat(from(VerdictVote{3, published}, 2, 3, 4, 5), from(Close{4}, five...)),
-		slices.Concat(from(Commit{3, 1, [32]byte{3}}, 7), from(Commit{Round: 4}, 1), from(VerdictVote{4, published}, 1), from(GiveUp{4}, 7)),
+		slices.Concat(from(VerdictVote{3, published, nil}, 2, 3, 4, 5), from(Close{Round: 4}, five...)),
+		slices.Concat(from(Commit{3, 1, [32]byte{3}}, 7), from(Commit{Round: 4}, 1), from(VerdictVote{4, published, nil}, 1), from(GiveUp{4}, 7)),
 		slices.Concat(from(Opened{3, [32]byte{4}}, 1, 2), from(VoidVote{3}, 2, 6)),
 		from(Opened{3, [32]byte{4}}, 3, 4, 5),
-		{{1, Holdings{5, members(1, 2, 1)}}, {7, Holdings{5, append(members(1, 1, 2), contributions(7, 7, 0)...)}}, {7, Close{5}},
+		{{1, roster(5, bare(1, 2, 1))}, {7, roster(5, dealers(1, 1, 2), contribution(7, 0))}, {7, Close{Round: 5}},
 			{2, NewsroomVote{n.Key, "Renamed", 9, true, 1, epoch.Add(time.Hour)}}},
 		append(from(NewsroomVote{n.Key, n.Name, 40, false, 1, epoch.Add(time.Hour)}, five...), Signed{6, move(fed, 6, 20270105143000)}),
 		slices.Concat(from(Cancel{federation.NewCancellation(fed.Federation, fed.NewsroomKey, 2, 7)}, 3),
@@ -50,7 +54,7 @@ func vectorBlocks(fed *federationtest.Federation) [][]Signed {
 			from(RemovalVote{[32]byte(n.Key), 8, epoch.Add(time.Hour)}, five...),
 			from(Rejoin{[]federation.RejoinRequest{federation.NewRejoinRequest(fed.Federation, secretKey(1), federation.Ticket{})}}, 2)),
 		slices.Concat(from(Audited{4, [32]byte{5}}, five...), from(GiveUp{4}, 1, 2, 3), from(VoidVote{4}, 3)),
-		from(Absent{5, 0b1000000}, 1, 2, 3),
+		slices.Concat(from(Close{5, seventh}, 1, 2, 3), from(passAll(fed.Federation, 1, roster(5, bare(1, 2, 1))), 1, 2)),
 	}
 }
 
@@ -113,15 +117,21 @@ func checkVectors(t *testing.T, path string, o federationtest.Options) {
 	}
 }
 
+func fullAnswers(count uint32) (e Answers) {
+	for i := range count {
+		e.Answers = append(e.Answers, Answer{dealingHash(i, 0), make(Places, batch.MaxItems/8)})
+	}
+	return e
+}
+
 func TestStatementsSurviveTheLog(t *testing.T) {
 	fed := newTestLedger(t, federationtest.Options{}).fed
-	all := record.Verdict{Outcome: record.TooFew}
-	for id := range uint32(MaxClients) {
-		all.Convicted = append(all.Convicted, id+1)
-	}
+	vote, pieces := NewVote(2, convicting(record.MaxConvicted))
 	largest := []Signed{
-		{1, Holdings{1 << 60, members(1, MaxHoldings, 0)}},
-		{2, VerdictVote{2, all}},
+		{1, roster(1<<60, dealers(1, batch.MaxItems, 0))},
+		{5, fullAnswers(MaxAnswers)},
+		{2, vote},
+		{2, pieces[len(pieces)-1]},
 		{3, SealingKey{1, make([]byte, MaxSealingKey)}},
 		{4, Enrol{slices.Repeat([]federation.Enrolment{fed.Invite(1).Enrol(secretKey(1))}, MaxEnrolments)}},
 	}
@@ -135,7 +145,7 @@ func TestStatementsSurviveTheLog(t *testing.T) {
 
 func TestTrapProposerCannotForgeStatements(t *testing.T) {
 	fed := newTestLedger(t, federationtest.Options{}).fed
-	raw := Sign(fed.Federation, fed.Key(1), Close{2})
+	raw := Sign(fed.Federation, fed.Key(1), Close{Round: 2})
 	for bit := range 8 * len(raw) {
 		bent := bytes.Clone(raw)
 		bent[bit/8] ^= 1 << (bit % 8)
@@ -152,9 +162,11 @@ func TestTrapProposerCannotForgeStatements(t *testing.T) {
 func TestInvalidStatements(t *testing.T) {
 	fed := newTestLedger(t, federationtest.Options{}).fed
 	for _, e := range []Statement{
-		Holdings{2, members(1, MaxHoldings+1, 0)},
-		VerdictVote{2, record.Verdict{}}, VerdictVote{2, record.Verdict{Outcome: record.Opening}}, VerdictVote{2, record.Verdict{Outcome: record.GaveUp}},
-		Absent{2, 128}, SealingKey{1, nil}, SealingKey{1, make([]byte, MaxSealingKey+1)},
+		roster(2), roster(2, bare(1, batch.MaxItems+1, 0)), fullAnswers(MaxAnswers + 1),
+		Answers{2, make([]Answer, 2)}, Answers{2, []Answer{{Passed: make(Places, batch.MaxItems/8+1)}}},
+		VerdictVote{2, record.Verdict{}, nil}, VerdictVote{2, record.Verdict{Outcome: record.Opening}, nil}, VerdictVote{2, record.Verdict{Outcome: record.GaveUp}, nil},
+		VerdictVote{2, record.Verdict{Outcome: record.RootsLost}, nil},
+		Close{2, 128}, SealingKey{1, nil}, SealingKey{1, make([]byte, MaxSealingKey+1)},
 		NewsroomVote{Newsroom: clientKey(1)[:31], Name: "Short key"},
 		NewsroomVote{Newsroom: clientKey(1), Name: "\x1b[2J"},
 		NewsroomVote{Newsroom: clientKey(1), Name: "Greedy", Quota: federation.MaxQuota + 1},
@@ -168,16 +180,16 @@ func TestInvalidStatements(t *testing.T) {
 // randomStatement is near enough to the ledger's state to have an effect, often.
 func randomStatement(w *testLedger, r *rand.Rand) Statement {
 	round := w.firstRound + r.Uint64N(uint64(len(w.rounds))+1)
-	id := r.Uint32N(uint32(len(w.leases)) + 2)
+	id := r.Uint32N(w.leases.size + 2)
 	verdict := record.Verdict{Outcome: record.Published, Participants: 9000, Count: r.IntN(2) * 4000, Convicted: []uint32{uint32(round)}}
 	if w.factored() {
 		verdict.Count = 0
 	}
 	switch r.IntN(16) {
 	case 0:
-		return []Statement{Close{round}, Close{round}, Stall{round}}[r.IntN(3)]
+		return []Statement{Close{Round: round}, Close{Round: round}, Close{round, AllAbsent}}[r.IntN(3)]
 	case 1:
-		return GiveUp{round}
+		return []Statement{GiveUp{round}, GiveUp{round}, Rootless{round}}[r.IntN(3)]
 	case 2:
 		return Published{round}
 	case 3:
@@ -186,19 +198,31 @@ func randomStatement(w *testLedger, r *rand.Rand) Statement {
 		n := w.newsrooms[0]
 		return NewsroomVote{n.Key, n.Name, n.Quota, r.IntN(4) == 0, n.Version + 1, w.clock.Add(time.Duration(r.IntN(60)) * time.Second)}
 	case 5, 6:
-		return VerdictVote{round, verdict}
+		return VerdictVote{round, verdict, nil}
 	case 7:
 		return Commit{round, r.IntN(4), [32]byte{byte(id)}}
 	case 8, 9:
 		return []Statement{Opened{round, [32]byte{1}}, Opened{round, [32]byte{1}}, VoidVote{round}}[r.IntN(3)]
 	case 12:
-		return []Statement{Absent{round, 1 << r.IntN(7)}, Absent{round, uint8(r.IntN(128))}}[r.IntN(2)]
+		return []Statement{Close{round, 1 << r.IntN(7)}, Close{round, uint8(r.IntN(128))}}[r.IntN(2)]
 	case 11:
 		return RemovalVote{[32]byte(w.newsrooms[0].Key), id, w.clock.Add(time.Duration(r.IntN(60)) * time.Second)}
 	case 10:
-		return Holdings{round, contributions(r.IntN(8), 8, byte(r.IntN(2)))}
+		return roster(round, contribution(r.IntN(9), byte(r.IntN(2))), dealers(id, id+r.Uint32N(8), byte(r.IntN(2))))
+	case 13:
+		items := bare(id, id+r.Uint32N(30), byte(r.IntN(2)))
+		for i := range items {
+			items[i].Previous = bare(items[i].Client, items[i].Client, byte(r.IntN(2)))[0].Name
+		}
+		return roster(w.NextToClose()+r.Uint64N(2), items, dealers(id/2, id, 2))
 	}
-	return Holdings{round, members(id, id+r.Uint32N(8), byte(r.IntN(2)))}
+	answers := Answers{Round: w.NextToClose() + r.Uint64N(2)}
+	if open := w.unclosedRound(answers.Round); open != nil {
+		for _, b := range open.batches {
+			answers.Answers = append(answers.Answers, Answer{b.Hash, binary.BigEndian.AppendUint64(nil, r.Uint64())})
+		}
+	}
+	return answers
 }
 
 // Servers say anything. One ledger is restored from its snapshot before every
@@ -224,7 +248,9 @@ func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
 				}
 			}
 			before, restored := w.Rounds(), must.Get(Restore(w.fed.Federation, w.Snapshot()))
+			checkDeferred := w.checkDeferred()
 			w.Apply(w.clock, block)
+			checkDeferred()
 			restored.Apply(w.clock, doubled)
 			if !bytes.Equal(w.Snapshot(), restored.Snapshot()) || !reflect.DeepEqual(w.Rounds(), restored.Rounds()) {
 				t.Fatalf("seed %d: the ledgers differ", seed)
@@ -244,14 +270,14 @@ func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
 func extends(now, old View) bool {
 	clients, ended := map[uint32]bool{}, now.Ended()
 	for _, m := range slices.Concat(now.Buckets...) {
-		if clients[m.Client] {
+		if clients[m.Client] || !slices.ContainsFunc(now.Batches, func(b Batch) bool { return b.Hash == m.Batch }) {
 			return false
 		}
 		clients[m.Client] = true
 	}
 	if old.Closed.IsZero() {
 		now.Buckets, now.Closed = now.Buckets[:len(old.Buckets)], old.Closed
-		now.MaxReveals = 0
+		now.MaxReveals, now.Batches = 0, old.Batches
 	}
 	if old.Verdict == nil {
 		now.Verdict, now.Decided = nil, old.Decided
@@ -336,52 +362,6 @@ func FuzzRestore(f *testing.F) {
 			}
 		}
 	})
-}
-
-const crowd = 50_000
-
-func holdings(liars bool) (blocks [][]Signed) {
-	for id := uint32(1); id <= crowd; id += 500 {
-		block := from(Holdings{2, members(id, id+499, 0)}, seven...)
-		if liars {
-			block = slices.Concat(from(Holdings{2, members(id, id+499, 6)}, 6), from(Holdings{2, members(id, id+499, 7)}, 7), block[:5])
-		}
-		blocks = append(blocks, block)
-	}
-	return blocks
-}
-
-// BenchmarkRound parses and applies 50,000 clients' seven holdings.
-func BenchmarkRound(b *testing.B) {
-	for name, liars := range map[string]bool{"honest": false, "liars": true} {
-		b.Run(name, func(b *testing.B) {
-			w := openedLedger(b, federationtest.Options{}, crowd)
-			var raw [][]byte
-			for _, s := range slices.Concat(holdings(liars)...) {
-				raw = append(raw, Sign(w.fed.Federation, w.fed.Key(s.From), s.Statement))
-			}
-			for b.Loop() {
-				*w.rounds[2] = round{}
-				for _, statement := range raw {
-					w.Apply(epoch, []Signed{must.Get(Parse(w.fed.Federation, statement))})
-				}
-			}
-		})
-	}
-}
-
-func BenchmarkSnapshot(b *testing.B) {
-	for name, liars := range map[string]bool{"honest": false, "liars": true} {
-		b.Run(name, func(b *testing.B) {
-			w := openedLedger(b, federationtest.Options{}, crowd)
-			for _, block := range holdings(liars) {
-				w.Apply(epoch, block)
-			}
-			for b.Loop() {
-				b.ReportMetric(float64(len(w.Snapshot())), "bytes")
-			}
-		})
-	}
 }
 
 func BenchmarkEnrol(b *testing.B) {

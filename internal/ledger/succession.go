@@ -10,7 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
 )
 
-// This file ends a ledger, and begins the next (docs/protocol.md, "Eras"). Five votes
+// This file ends a ledger, and begins the next (docs/protocol/federation.md, "Eras"). Five votes
 // carry a change. The rounds that have terms run out, the ledger freezes, and five
 // signatures on the succession close the era.
 
@@ -18,7 +18,7 @@ const (
 	// maxPendingChanges is how many votes for changes one server can have pending.
 	maxPendingChanges = 8
 	// minKeyWait is the shortest time that an era waits for the last two sealing keys. The
-	// era waits a period if that is longer, so that a server has time to restart: a server
+	// era waits a period if that is longer, up to two paces, so that a server has time to restart: a server
 	// whose key is not in the first terms holds nothing for two rounds.
 	minKeyWait = 5 * time.Second
 )
@@ -122,6 +122,9 @@ func (e ChangeVote) apply(l *Ledger, from int) {
 		l.changeVotes = pendingVotes[ChangeVote]{}
 		l.lastCapacity = l.rounds[len(l.rounds)-1].terms.Capacity
 		l.succession = &federation.Succession{Change: e.Change, First: l.firstRound + uint64(len(l.rounds))}
+		if last := l.rounds[len(l.rounds)-1]; l.fed.Lag() == 1 && l.numClosed < len(l.rounds) && l.beginning(last).After(l.now) {
+			last.closeVotes.abort() // or the change would wait for it
+		}
 	}
 }
 
@@ -164,7 +167,9 @@ func (l *Ledger) checkStatement(s Signed) error {
 // setSnapshotHash completes the succession, at the end of the block that froze the ledger.
 func (l *Ledger) setSnapshotHash() {
 	if l.Frozen() && l.succession.SnapshotHash == [32]byte{} {
-		l.succession.SnapshotHash = sha256.Sum256(l.NextEraSnapshot())
+		hash := sha256.New()
+		coder.Write(hash, l.serializeNextEra)
+		hash.Sum(l.succession.SnapshotHash[:0])
 	}
 }
 
@@ -173,7 +178,7 @@ func (l *Ledger) readyToOpen(haveKeys serverSet) bool {
 	if l.keyQuorumAt.IsZero() {
 		l.keyQuorumAt = l.now
 	}
-	return haveKeys.size() == federation.Size || l.now.Sub(l.keyQuorumAt) >= max(minKeyWait, l.fed.Period)
+	return haveKeys.size() == federation.Size || l.now.Sub(l.keyQuorumAt) >= max(minKeyWait, min(l.fed.Period, 2*l.fed.Pace()))
 }
 
 func (e SuccessionSignature) check(l *Ledger, from int) error {

@@ -103,11 +103,11 @@ func TestAnEraEndsAndTheNextStartsFromItsSnapshot(t *testing.T) {
 		if r := w.finish(2, published); !r.Next.None() || !w.round(4).InNextEra() || w.Frozen() {
 			t.Fatalf("round 2 is %+v", r)
 		}
-		w.refuses(errNoEffect, Close{4}, 1)
-		w.refuses(errNoEffect, Holdings{4, members(1, 1, 'a')}, 1)
+		w.refuses(errNoEffect, Close{Round: 4}, 1)
+		w.refuses(errNoEffect, roster(4, dealers(1, 1, 'a')), 1)
 		verdict := record.Verdict{Outcome: record.Published, Participants: 2, Convicted: []uint32{3}}
-		w.submit(Close{3}, five...)
-		w.submit(VerdictVote{3, verdict}, five...)
+		w.submit(Close{Round: 3}, five...)
+		w.submit(VerdictVote{3, verdict, nil}, five...)
 		w.confirm(3)
 		w.reload()
 
@@ -163,7 +163,7 @@ func TestAnEraEndsAndTheNextStartsFromItsSnapshot(t *testing.T) {
 
 func TestAnEraSnapshotWithAKeyTwice(t *testing.T) {
 	w := openedLedger(t, factored, 2)
-	w.succession, w.clients[0].key = &federation.Succession{First: 4}, w.clients[1].key
+	w.succession, w.clients.edit(0).key = &federation.Succession{First: 4}, w.clients.edit(1).key
 	if _, err := NewEra(w.fed.Federation, w.NextEraSnapshot()); err == nil {
 		t.Error("an era began from it")
 	}

@@ -3,16 +3,25 @@ package ledger
 import (
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// maxKeyAge is for how many rounds the terms may name a sealing key. A working
-// server replaces its key within ten rounds. A server that is down can neither replace nor erase
+// KeyRounds returns for how many rounds a working server's sealing key is its newest.
+func KeyRounds(fed *federation.Federation) uint64 { return fed.WithinAnHour(maxKeyRounds) }
+
+// keyLives is for how many times [KeyRounds] the terms may name a sealing key.
+// A server that is down can neither replace nor erase
 // its key, and the key on its disk must not decrypt every round of a long outage.
-const maxKeyAge = 30
+const keyLives = 3
+
+const (
+	maxKeyRounds = 10
+	maxKeyAge    = keyLives * maxKeyRounds
+)
 
 // nextTerms returns the terms of the round two after r, which has just become
-// final (docs/protocol.md, "Terms").
+// final (docs/protocol/ledger.md, "Terms").
 func (l *Ledger) nextTerms(r *round) record.Terms {
 	round := l.firstRound + uint64(len(l.rounds))
 	if l.inNextEra(round) {
@@ -30,7 +39,7 @@ func (l *Ledger) nextTerms(r *round) record.Terms {
 		}
 	}
 	for i, s := range l.servers {
-		if round <= s.keyRound+maxKeyAge {
+		if round <= s.keyRound+keyLives*KeyRounds(l.fed) {
 			t.SealingKeys[i] = s.key
 		}
 	}
@@ -40,7 +49,7 @@ func (l *Ledger) nextTerms(r *round) record.Terms {
 // deadline keeps the cadence, unless that would leave the round less than a
 // whole period from now.
 func (l *Ledger) deadline(previous time.Time) time.Time {
-	period := l.fed.Period.Milliseconds()
-	soonest := (l.now.UnixMilli() + 2*period - 1) / period * period
+	period, pace := l.fed.Period.Milliseconds(), l.fed.Pace().Milliseconds()
+	soonest := (l.now.UnixMilli() + period + pace - 1) / pace * pace
 	return time.UnixMilli(max(previous.UnixMilli()+period, soonest)).UTC()
 }

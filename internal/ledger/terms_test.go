@@ -15,8 +15,8 @@ func TestDeadlines(t *testing.T) {
 		w := openedLedger(t, federationtest.Options{}, 0)
 		deadline := w.round(2).Terms.Deadline
 		w.clock = deadline.Add(c.verdict)
-		w.submit(Close{2}, five...)
-		w.submit(VerdictVote{2, published}, five...)
+		w.submit(Close{Round: 2}, five...)
+		w.submit(VerdictVote{2, published, nil}, five...)
 		w.confirm(2)
 		if got := w.round(2).Next.Deadline.Sub(deadline); got != c.want {
 			t.Errorf("a verdict after %v gives a deadline after %v, want %v", c.verdict, got, c.want)

@@ -8,7 +8,7 @@ import (
 // A round with a verdict to publish ends in one of two records: a record with its posts, or
 // a void record. The ledger chooses, and no server signs either before that. So the two can
 // never both be co-signed, however many servers lose their disks in turn.
-// See "Confirming or voiding a round" in docs/protocol.md.
+// See "Confirming or voiding a round" in docs/protocol/round.md.
 
 // Opened says that the server has opened a round's texts, and has the record on disk.
 type Opened struct {

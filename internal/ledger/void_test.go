@@ -15,8 +15,8 @@ var withPosts = record.Verdict{Outcome: record.Published, Participants: 2, Count
 // decidedLedger returns a ledger in which round 2 has a verdict to publish.
 func decidedLedger(t *testing.T) *testLedger {
 	w := openedLedger(t, whole, 3)
-	w.submit(Close{2}, five...)
-	w.submit(VerdictVote{2, withPosts}, five...)
+	w.submit(Close{Round: 2}, five...)
+	w.submit(VerdictVote{2, withPosts, nil}, five...)
 	return w
 }
 
@@ -79,12 +79,12 @@ func TestARoundIsConfirmedByFiveEqualHashes(t *testing.T) {
 
 func TestOnlyARoundWithAVerdictToPublishCanBeConfirmedOrVoided(t *testing.T) {
 	w := decidedLedger(t)
-	w.submit(Close{3}, five...)
+	w.submit(Close{Round: 3}, five...)
 	for _, round := range []uint64{1, 3, 4, 9} { // aborted, closed, open and unknown
 		w.refuses(errNoEffect, VoidVote{round}, 1)
 		w.refuses(errNoEffect, Opened{round, [32]byte{1}}, 1)
 	}
-	vote := VerdictVote{3, record.Verdict{Outcome: record.Voided}}
+	vote := VerdictVote{3, record.Verdict{Outcome: record.Voided}, nil}
 	if _, err := Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), vote)); err == nil {
 		t.Error("an audit's vote for a void round was parsed")
 	}

@@ -76,10 +76,5 @@ func (p *pendingVotes[V]) motions() iter.Seq2[V, []int] {
 
 // serialize writes one server's votes, or reads at most limit of them.
 func (p *pendingVotes[V]) serialize(c *coder.Coder, server, limit int) {
-	coder.List(c, &p[server-1], limit, 1, func(vote *V) {
-		decoded := (*vote).serialize(c).(V)
-		if c.Reading() {
-			*vote = decoded
-		}
-	})
+	coder.List(c, &p[server-1], limit, 1, func(vote *V) { serializeStatement(c, vote) })
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // This file keeps each server's list of withheld posts, so that the list outlives that server's
-// disk. No rule of the ledger reads it, and it binds no other server. See "Withholding" in docs/protocol.md.
+// disk. No rule of the ledger reads it, and it binds no other server. See "Withholding" in docs/protocol/records.md.
 
 const (
 	// MaxWithholdings is how many posts one server can ever name. A snapshot has at most 156 bytes for each.

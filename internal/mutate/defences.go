@@ -11,13 +11,40 @@ import (
 // "simulation/" are tried in virtual time. The others start real servers, and need free cores.
 var defences = []defence{
 	{"simulation/holding", []edit{
-		{"internal/round/hold.go",
-			"if r.saveHeld(r.Alive, batch) != nil {",
-			"if r.Spawn(func() { r.saveHeld(r.Alive, batch) }); false {"},
+		{"internal/round/answers.go", "r.batches.save(b) != nil {", "func() bool { r.Spawn(func() { r.batches.save(b) }); return false }() {"},
 	}, schedules, "holding: .* before it is on disk"},
 	{"simulation/repair", []edit{
-		{"internal/round/repair.go", "h.Seeds.For(r.Self, to)", "h.Seeds.For(r.Self, max(to, 2))"},
-	}, schedules, "repair: .* a seed that is not its own"},
+		{"internal/round/repair.go", "first, h.Self, to)", "first, h.Self, h.Others[0])"},
+	}, schedules, "repair: .* a root that is not its own"},
+	{"simulation/packets", []edit{
+		{"internal/round/batches.go", "b.packets[to-1]", "b.packets[to%7]"},
+	}, schedules, "repair: .* a packet that is not its own"},
+	{"simulation/macs", []edit{
+		{"internal/round/answers.go", "right := key.Upload(", "right := dealing == nil || key.Upload("},
+	}, schedules, "passes a claim that its client did not make"},
+	{"simulation/two-dealings", []edit{
+		{"internal/roots/roots.go", "if !s.lookup(h.Dealing, h.Round, &e) ||", `dealing, lacking := h.Dealing, !s.Has(h.Dealing, h.Round)
+	for some := range s.Parts() {
+		some.each(func(_ uint32, other *entry) {
+			if lacking && h.Client < 1000 && other.Dealing.Client == h.Client && other.Dealing.First == h.Round {
+				dealing = other.hash
+			}
+		})
+	}
+	if !s.lookup(dealing, h.Round, &e) ||`},
+	}, script("TestAServerThatHoldsAMembersOtherDealing"), "gives a receipt .* before it is on disk|has other roots"},
+	{"simulation/receipts", []edit{
+		{"internal/round/batches.go", "return bodies, s.save(states...)", "return bodies, nil"},
+	}, schedules, "holding: .* gives a receipt .* before it is on disk"},
+	{"simulation/two-passes", []edit{
+		{"internal/ledger/answers.go", ".size() > federation.Faulty", ".size() >= federation.Faulty"},
+	}, schedules, "without enough passes|a claim that it did not make"},
+	{"simulation/rosters", []edit{
+		{"internal/round/close.go", "r.awaitLogged(r.Open, rosters)", ""},
+	}, script("TestCensorsWhoChooseTheBlocks/every_roster"), "stall: the round is published, with 7"},
+	{"simulation/confirm", []edit{
+		{"internal/server/state.go", "c.log.Confirm(ctx)", "error(nil)"},
+	}, trial{test: []string{"./drill/scenario", "-run=TestAPausedServerNeverDeniesAPublishedRound"}}, "it denies round"},
 	{"simulation/voting", []edit{
 		{"internal/round/finish.go",
 			"r.sum, err = sum, r.Write(sumFile, sum)",
@@ -28,16 +55,16 @@ var defences = []defence{
 	}, schedules, "erasure: .* before it is published"},
 	{"simulation/texts", []edit{
 		{"internal/round/finish.go",
-			"r.Submit(ledger.VerdictVote{Round: r.Number, Verdict: verdict})",
-			"r.Submit(ledger.VerdictVote{Round: r.Number, Verdict: verdict}); if sum != nil && r.table.Adopt(verdict, sum) { r.table.Texts(r.Undecided, &record.Record{Verdict: verdict}) }"},
+			"r.Submit(vote)",
+			"r.Submit(vote); if sum != nil && r.table.Adopt(verdict, sum) { r.table.Texts(r.Undecided, &record.Record{Verdict: verdict}) }"},
 	}, schedules, "share of the texts .* before its log has a verdict"},
 	{"simulation/sheet", []edit{
 		{"internal/factored/serve.go", " && f.reveals.released", ""},
 	}, schedules, "share of the texts .* before its log has a verdict"},
 	{"simulation/tags-whole", []edit{
 		{"internal/whole/whole.go",
-			"agreed, err := w.AwaitAudit(ctx)",
-			"var agreed []byte; if result != nil { agreed = result.Bytes() } else { agreed, err = w.AwaitAudit(ctx) }"},
+			"agreed, err := w.awaitAudit(ctx)",
+			"var agreed []byte; if result != nil { agreed = result.Bytes() } else { agreed, err = w.awaitAudit(ctx) }"},
 	}, schedules, "share of the tags .* while the round can still be given up"},
 	{"simulation/record", []edit{
 		{"internal/round/texts.go",
@@ -51,17 +78,14 @@ var defences = []defence{
 		{"internal/round/keys.go", "keys.Erase(ctx, k.serial, k.inUse)", "keys.Erase(ctx, k.serial, nil)"},
 	}, schedules, "erasure: .* still needed"},
 	{"simulation/giving-up", []edit{
-		{"internal/round/vote.go", "r.healthyUntil.Sub(since) >= period && ", "r.healthyUntil.After(since) && "},
+		{"internal/round/vote.go", "since.Add(worked+period)", "since.Add(worked+1)"},
 	}, schedules, "voting: .* within a period"},
 	{"simulation/stall", []edit{
-		{"internal/round/vote.go", "if r.everyoneGotIn() && drained() {", "if true || drained() {"},
+		{"internal/round/close.go", "Absent: c.absent()", "Absent: 0"},
 	}, schedules, "stall: "},
 	{"simulation/absent", []edit{
-		{"internal/ledger/absent.go", "if namers > federation.Faulty {", "if namers > 0 {"},
+		{"internal/ledger/close.go", "if namers > federation.Faulty {", "if namers > 0 {"},
 	}, schedules, "invariant 4: |progress: "},
-	{"simulation/admissions", []edit{
-		{"internal/round/witness.go", "if err := r.saveAdmissions(); err != nil {", "r.Spawn(func() { r.saveAdmissions() }); if err := error(nil); false {"},
-	}, schedules, "voting: .* before its admissions are on disk"},
 	{"simulation/early-check", earlyChecks, schedules, "with [0-6] hashes in its log"},
 	{"simulation/witnessed-check", []edit{
 		{"internal/factored/checks.go", "return s.r.Witnessed(ledger.CheckFact(v.Number(), c.k))", "return true"},
@@ -82,19 +106,19 @@ var defences = []defence{
 		{"internal/factored/posts.go", "return r.PreviousFinal", "return true"},
 	}, script("TestARoundThatEndsFirst"), "before the round before has ended"},
 	{"simulation/overtaken", []edit{
-		{"internal/factored/pull.go", "r.Go(func() { r.Await(ctx, overtaken); cancel() })", ""},
+		{"internal/factored/pull.go", "r.Go(func() { r.Await(ctx, overtaken); r.Sleep(ctx, dialGrace); cancel() })", ""},
 	}, script("TestLiarsWhoFallSilent"), "progress: "},
 	{"simulation/offset", []edit{
 		{"internal/factored/pull.go", "\tend := next + 1\n", "\tend := next + 1\n\ts.all[next].gathering.partial[from-1] = nil\n"},
 	}, script("TestAShareArrivesOver"), "progress: "},
 	{"simulation/window", []edit{
-		{"internal/factored/posts.go", "s.window = s.kind.window(w.Slice(0).Size())", "s.window = w.Slices()"},
+		{"internal/factored/posts.go", "s.window = s.kind.window(w.Slice(0).Size(), s.crowd.Len())", "s.window = w.Slices()"},
 	}, trial{test: []string{"./internal/factored", "-run=TestMemoryStays"}}, "over the bound"},
 	{"simulation/six-points", []edit{
 		{"internal/factored/reveal/reveal.go",
 			"len(servers) < submission.Servers ||",
 			"len(servers) < submission.Servers-1 ||"},
-	}, schedules, "invariant [25]: server|without a sheet that has overflowed|product share .* not of the same values"},
+	}, script("TestSixProductShares"), "invariant [25]: server|without a sheet that has overflowed|product share .* not of the same values"},
 	{"simulation/four-votes", []edit{
 		{"internal/ledger/ledger.go", "s.size() >= federation.Quorum", "s.size() >= federation.Quorum-1"},
 	}, schedules, "invariant [45]: "},
@@ -112,30 +136,31 @@ var defences = []defence{
 	{"drill/collide", noShift, drill(attack("collide", 3)), unrecovered},
 	{"drill/blanket", noShift, drill(attack("blanket", 3)), unrecovered},
 	{"drill/bad-shares", []edit{
-		{"internal/submission/unseal.go", "if !h.CheckSeed(pair, seeds[i]) {", "if _, _ = pair, i; false {"},
+		{"internal/submission/packet.go", "!d.Leads(server, roots)", "false"},
 	}, drill(attack("bad-shares", 2)), halted + "|" + falselyAccused},
 	{"drill/split", []edit{
-		{"internal/round/hold.go", "h != nil && h.hash == m.Header && h.Seeds", "h != nil && h.Seeds"},
-		{"internal/round/hold.go", "return p.submissionID() == m //", "return p.submissionID() == m && have == nil //"},
-	}, drill(attack("split", 2)), halted + "|" + falselyAccused},
+		{"internal/round/bucket.go", "r.repairRoots(r.Alive, r.Number, missing) != nil", "true"},
+	}, drill(attack("split", 2), hostileServers("lie")), halted + "|" + falselyAccused},
 	{"drill/replay", []edit{
 		{"internal/submission/seed.go", "AppendUint64(b, h.Round)", "AppendUint64(b, 0)"},
 		{"internal/submission/seed.go", "AppendUint32(b, h.Client)", "AppendUint32(b, 0)"},
-		{"internal/submission/packet.go", "AppendUint32(b, h.Client)", "AppendUint32(b, 0)"},
-		{"internal/submission/packet.go", "header[:]...)", "header[:0]...)"},
+		{"internal/submission/header.go", "h.Round), h.Client)", "0), 0)"},
+		{"internal/submission/header.go", "h.Dealing[:]...", "h.Dealing[:0]..."},
+		{"internal/submission/dealing.go", "d.appendContext(buffer[:0], labelEnd)", "buffer[:0]"},
+		{"internal/submission/packet.go", "dealing[:]...", "dealing[:0]..."},
+		{"internal/submission/root.go", "if rounds == 0 {", "if true {"},
 	}, drill(attack("replay", 1), posts(40, 9)), "doubled or invented"},
 	{"drill/flood", []edit{
-		{"internal/round/client.go",
-			"sub, err := c.readUpload(header, body, mgr.h.Now().Add(mgr.h.Federation.Period))",
-			`var sub *submission.Submission
-		mgr.h.Locked(func() { sub, err = c.readUpload(header, body, mgr.h.Now().Add(mgr.h.Federation.Period)) })`},
+		{"internal/round/bodies.go",
+			"upload, err := expect[*wire.Upload](c.Conn, wire.MaxUpload)",
+			`var upload *wire.Upload; var err error
+		mgr.h.Locked(func() { upload, err = expect[*wire.Upload](c.Conn, wire.MaxUpload) })`},
 	}, drill(attack("flood", 1)), "progress:"},
 	{"drill/dropout", []edit{
-		{"internal/round/client.go", "len(packets.Sealed) != submission.Servers", "false"},
-		{"internal/ledger/admission.go", "setOf(from); holders.quorum() {", "setOf(from); holders.size() > 0 {"},
+		{"internal/ledger/answers.go", "return t.passes[place].quorum()", "return true"},
 	}, drill(`"dropout": 0.3`, `"drain": 25`), halted},
 	{"drill/kill", []edit{
-		{"internal/round/hold.go", "r.Save(ctx, heldFile, records...)", "error(nil)"},
+		{"internal/round/batches.go", "r.Disk.Append(r.Alive, r.Number, batchFile, records...)", "error(nil)"},
 	}, trial{test: []string{"./drill", "-run=TestWorkloads"}, env: []string{"LANTERNWALL_DRILLS=restart"}}, "submissions again"},
 	{"drill/lie-shares", []edit{
 		{"internal/factored/share/open.go", "Choose(p.Senders(n), Quorum)", "Choose(p.Senders(n), 4)"},
@@ -164,13 +189,16 @@ var defences = []defence{
 		{"record/round.go", "if len(signers) < federation.Quorum {", "if len(signers) == 0 {"},
 	}, drill(hostileServers("equivocate")), "differ on round|signed only by"},
 	{"drill/withhold-parts", []edit{
-		{"internal/round/repair.go", "if worthwhile() {", "if false {"},
+		{"internal/round/batches.go", "b.Entry != peer && now.Before(b.hedgeAt)", "b.Entry != peer"},
 	}, drill(hostileServers("withhold")), halted},
 	{"drill/withhold-points", onlyCheck5, drill(hostileServers("withhold")), halted},
 	{"drill/censor", []edit{
-		{"internal/client/session/upload.go",
-			"case *up.offered.of(p) || !u.mayOffer(up, p):",
-			"case *up.offered.of(p) || !u.mayOffer(up, p) || up.firstServer != nil && up.firstServer != p:"},
+		{"internal/client/session/timetable.go",
+			"func (c *courier) begin(d *delivery, p *peer) {",
+			`func (c *courier) begin(d *delivery, p *peer) {
+	if d.firstServer != nil && d.firstServer != p {
+		return
+	}`},
 		{"internal/client/session/servers.go",
 			"func (s *serverPool) demote(p *peer) {",
 			`func (s *serverPool) demote(p *peer) {
@@ -179,7 +207,8 @@ var defences = []defence{
 	}`},
 	}, drill(hostileServers("censor"), `"clients": 200`, posts(20, 6)), "four rounds in a row"},
 	{"drill/frame", []edit{
-		{"internal/round/hold.go", "!known && !r.isSigned(header, key)", "!known && key == nil"},
+		{"internal/round/answers.go", "places.Has(place) && isEntitled(place)", "places.Has(place) || isEntitled == nil"},
+		{"internal/round/answers.go", "dealing != nil && !fast.Verify(dealing)", "false"},
 	}, drill(hostileServers("frame")), "convicted client .* which was honest"},
 	{"drill/pry", earlyChecks, trial{test: []string{"./internal/server", "-run=TestPrivacy/factored"}}, "that the rules do not name"},
 }

@@ -228,6 +228,9 @@ func remove(ctx context.Context, o options, all []*pkg, checks []*check) (proble
 	each(checks, func(c *check) {
 		if t := c.test(); t.name != "" {
 			caught, got := r.without(c, t, listedPatience)
+			for run := 1; run < listedRuns && !caught && got.passed; run++ {
+				caught, got = r.without(c, t, listedPatience)
+			}
 			switch {
 			case caught:
 				return

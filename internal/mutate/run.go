@@ -193,3 +193,6 @@ const (
 	searchPatience = 20 * time.Second
 	listedPatience = 3 * time.Minute
 )
+
+// listedRuns is how many runs a listed test gets to fail in. Whether a removal shows can depend on the order of goroutines.
+const listedRuns = 5

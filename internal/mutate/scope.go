@@ -21,19 +21,29 @@ var scopes = []scope{
 	{dir: "federation", ownFiles: []string{"key.go"}},
 	{dir: "record"},
 	{dir: "internal/archive"},
+	{dir: "internal/attendance"},
+	{dir: "internal/batch"},
 	{dir: "internal/client/session", testedIn: []string{"client"}},
+	{dir: "internal/desk", ownFiles: []string{"desk.go", "indexer.go"}},
+	{dir: "internal/desk/query"},
+	{dir: "internal/desk/site", testedIn: []string{"internal/desk"}},
 	{dir: "internal/factored", testedIn: []string{"internal/server"}},
 	{dir: "internal/factored/...", ownFiles: []string{"simd_amd64.go", "simd_other.go", "products_amd64.go"}},
+	{dir: "internal/front", testedIn: []string{"internal/server/clientport"}, ownFiles: []string{"files_unix.go", "files_other.go"}},
+	{dir: "internal/front/link"},
+	{dir: "internal/front/webrelay"},
 	{dir: "internal/ledger"},
 	{dir: "internal/ops/ceremony", ownFiles: []string{"ceremony.go"}},
+	{dir: "internal/ops/door", ownFiles: []string{"door.go", "stock.go", "tally.go", "dispenser.go"}},
 	{dir: "internal/order/...", ownFiles: []string{"disk.go", "progress.go", "resume.go", "wal.go"}},
-	{dir: "internal/receipt"},
+	{dir: "internal/roots", ownFiles: []string{"disk.go"}},
 	{dir: "internal/round"},
 	{dir: "internal/server", ownFiles: []string{"config.go", "roundhost.go"}},
 	{dir: "internal/server/clientport", testedIn: []string{"internal/server"}},
+	{dir: "internal/server/fronts"},
 	{dir: "internal/server/peer"},
 	{dir: "internal/server/replica", testedIn: []string{"internal/server"}},
-	{dir: "internal/submission"},
+	{dir: "internal/submission/..."},
 	{dir: "internal/sys/coder", testedIn: []string{"internal/wire", "internal/ledger"}},
 	{dir: "internal/sys/connlimit"},
 	{dir: "internal/ui/page"},
@@ -56,8 +66,11 @@ var leftOut = map[string]string{
 	"record/recordtest":         "for tests",
 	"internal":                  "for tests",
 	"internal/client/...":       "they read the client's own folder",
+	"internal/desk/...":         "they read the desk's own disk, and rounds that the archive has verified",
+	"internal/front/remote":     "it reads its owner's file, and leaves the rest to other packages",
 	"internal/mutate/...":       "for tests",
 	"internal/kinds/...":        "it only names the kinds of table",
+	"internal/roots/rootstest":  "for tests",
 	"internal/round/roundtest":  "for tests",
 	"internal/round/task":       "it takes no input from outside",
 	"internal/ops/...":          "they read their owner's files, and leave the rest to other packages",
@@ -70,7 +83,8 @@ var leftOut = map[string]string{
 	"internal/simulation":       "for tests",
 	"internal/sys/retryafter":   "it refuses nothing, and its callers bound what it returns",
 	"internal/sys/...":          "the rest take no input from outside",
-	"internal/ui/browser/...":   "it writes static files, which only the demo and the drill serve",
+	"internal/ui/atom":          "it escapes text, and refuses none",
+	"internal/ui/browser/...":   "it writes static files, and leaves requests for them to package http",
 	"internal/ui/browsertest":   "for tests",
 	"internal/ui/sanitize":      "it escapes text, and refuses none",
 	"internal/upgrade":          "it reads the server's own disk, and snapshots whose hash five servers have signed",
@@ -82,9 +96,9 @@ var leftOut = map[string]string{
 // outsideTypes are what arrives from others, besides the messages of package
 // wire and the statements of the ledger.
 var outsideTypes = regexp.MustCompile(`^(net\.Conn|crypto/tls\.ConnectionState|net/http\.(Request|Response)|internal/wire\.(Message|Sender|TLSConn)|internal/ledger\.Signed|` +
-	`internal/round\.Shares|internal/factored/share\.Shares|internal/ledger\.(Commitment|eraChange)|` +
-	`internal/submission\.Header|internal/receipt\.Receipt|record\.(Round|Brief)|federation\.(Enrolment|Invitation)|` +
+	`internal/front/link\.Frame|internal/round\.Shares|internal/factored/share\.Shares|internal/ledger\.(Commitment|eraChange)|` +
+	`internal/submission\.(Header|Dealing|MAC|Shared|account)|internal/batch\.Roster|internal/wire\.DealtRoots|record\.(Round|Brief)|federation\.(Enrolment|Invitation)|` +
 	`github\.com/cometbft/cometbft/(p2p\.Envelope|types\.(Block|Vote|Proposal|Commit|Part)|proto/.*))$`)
 
 // reporters are the functions and values that make an error, or tell someone of one.
-var reporters = regexp.MustCompile(`^(errors\.New|fmt\.Errorf|http\.(Error|NotFound)|(.*\.)?([cC]aught|[rR]eportLie|fail|refuse|Lied|.*_REJECT))$`)
+var reporters = regexp.MustCompile(`^(errors\.New|fmt\.Errorf|http\.(Error|NotFound)|(.*\.)?([cC]aught|[rR]eportLie|fail|refuse|[mM]istake|Lied|.*_REJECT))$`)

@@ -37,6 +37,7 @@ type chain struct {
 	progress   progress
 	landmarks  landmarks
 	state      sm.State // belongs to the writer
+	weight     int      // of the blocks since a snapshot was last due; belongs to the writer
 
 	endorsements keptEndorsements // any goroutine may change them
 	nonces       *nonces
@@ -56,6 +57,7 @@ type head struct {
 	commit    *types.Commit // nil at height 0
 	time      time.Time     // the block's
 	appliedAt time.Time     // by the real clock, not Config.Now
+	appSize   int
 
 	// applying is the next block's commit, while the App is given that block. A report must
 	// name it, since the App may act on the block before it is the head.
@@ -178,7 +180,7 @@ func (c *chain) load() error {
 			return fmt.Errorf("cannot read the copy of this server's votes: %w", err)
 		}
 	}
-	if h := c.state.LastBlockHeight; from == nil || h > from.state.LastBlockHeight && h%c.cfg.SnapshotEvery == 0 {
+	if h := c.state.LastBlockHeight; from == nil || h > from.state.LastBlockHeight && c.weight == 0 {
 		c.takeSnapshot(c.head().commit)
 	}
 	c.mu.Lock()
@@ -201,11 +203,12 @@ func (c *chain) restore(s *snapshot) error {
 	if err := c.app.Restore(s.app); err != nil {
 		return fmt.Errorf("restoring the snapshot at height %d: %w", s.state.LastBlockHeight, err)
 	}
-	c.state = s.state
+	c.state, c.weight = s.state, 0
+	size := c.app.Size()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.recent = nil
-	c.setHead(s.commit)
+	c.setHead(s.commit, size)
 	return nil
 }
 
@@ -217,7 +220,7 @@ func (c *chain) extend(d *decidedBlock, next sm.State) {
 
 func (c *chain) applyQueued(d *decidedBlock, next sm.State) {
 	c.advance(d, next)
-	if d.block.Height%c.cfg.SnapshotEvery == 0 {
+	if c.weight == 0 {
 		c.takeSnapshot(d.commit)
 	}
 }
@@ -249,6 +252,12 @@ func (c *chain) advance(d *decidedBlock, next sm.State) {
 	}
 	c.extendTrail(d.commit)
 	c.state = next
+	c.state.ConsensusParams.Block.MaxBytes = int64(c.app.Scale()) * maxBlock
+	c.weight += max(int(d.parts.ByteSize()), minBlockWeight)
+	size := c.app.Size()
+	if d.block.Height%c.cfg.SnapshotEvery == 0 && c.weight*appPerWeight >= size {
+		c.weight = 0
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// The parts hold the statements already.
@@ -257,22 +266,25 @@ func (c *chain) advance(d *decidedBlock, next sm.State) {
 		c.recent[0] = nil
 		c.recent = c.recent[1:]
 	}
-	c.setHead(d.commit)
+	c.setHead(d.commit, size)
 }
 
-func (c *chain) setHead(commit *types.Commit) {
+func (c *chain) setHead(commit *types.Commit, appSize int) {
 	c.latest = head{loaded: c.latest.loaded, height: commit.Height, commit: commit, time: c.state.LastBlockTime,
-		appliedAt: time.Now()}
+		appliedAt: time.Now(), appSize: appSize}
 	c.advanced.Broadcast()
 }
 
 func (c *chain) takeSnapshot(commit *types.Commit) {
-	s := snapshot{state: c.state}
+	app := writing(nil)
 	if commit != nil {
-		s.app = c.app.Snapshot()
+		app = c.app.DeferSnapshot()
 	}
-	c.disk.queueSnapshot(c.state.LastBlockHeight, s.body(), commitBytes(commit))
+	c.disk.queueSnapshot(c.state.LastBlockHeight, snapshotBody(c.state, app), commitBytes(commit), commit != nil && c.app.Size() > largeApp)
 }
+
+// scaleOf returns what [App.Scale] was after a state's last block.
+func scaleOf(state sm.State) int { return int(state.ConsensusParams.Block.MaxBytes / maxBlock) }
 
 // block returns a recent block, or nil.
 func (c *chain) block(height int64) *decidedBlock {

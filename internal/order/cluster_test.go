@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -31,7 +32,8 @@ const testTimeout = 90 * time.Second
 // block's height and time. Statements that begin with '!' are urgent, and those
 // that begin with '?' invalid.
 type testApp struct {
-	cluster *cluster
+	cluster     *cluster
+	beforeWrite func() error // of each snapshot
 
 	mu       sync.Mutex
 	height   int64
@@ -88,6 +90,41 @@ func (a *testApp) Snapshot() []byte {
 	return slices.Concat(make([]byte, a.cluster.padding), binary.BigEndian.AppendUint64(nil, uint64(a.height)), a.digest[:], slices.Concat(ids...))
 }
 
+func (a *testApp) DeferSnapshot() func(io.Writer) error {
+	write := writing(a.Snapshot())
+	return func(w io.Writer) error {
+		if a.beforeWrite != nil {
+			if err := a.beforeWrite(); err != nil {
+				return err
+			}
+		}
+		return write(w)
+	}
+}
+
+func (a *testApp) Size() int { return a.cluster.size }
+
+// enlarge is the statement after which a testApp has the largest scale.
+var enlarge = []byte("!enlarge")
+
+func (a *testApp) Scale() int {
+	if a.has(enlarge) {
+		return MaxScale
+	}
+	return 1
+}
+
+func (s *snapshot) body() []byte {
+	var b bytes.Buffer
+	return must.Get(&b, s.writeBody(&b)).Bytes()
+}
+
+// offer returns how a peer would offer a short snapshot, and its reply to a request for it.
+func offer(height int64, body, commit []byte) (snapshotInfo, []byte) {
+	s := must.Get(hashSnapshot(height, io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body)))))
+	return s.snapshotInfo, fieldThen(commit, fieldThen(s.chunkHashes, body))
+}
+
 func (a *testApp) Restore(b []byte) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -123,6 +160,7 @@ type cluster struct {
 	// noOperators leaves it to the test to give the word. Otherwise a server that waits for one that is stopped gets it.
 	noOperators atomic.Bool
 	roundTrip   time.Duration
+	size        int                                                             // that each App claims
 	padding     int                                                             // of each snapshot
 	lie         atomic.Pointer[func(peer int, r request, honest []byte) []byte] // alters replies; a nil result is no reply
 	digests     sync.Map

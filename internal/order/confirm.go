@@ -14,7 +14,7 @@ const confirmsPerSecond, confirmBurst = 20, 10
 var errNotVoting = errors.New("the peer is not taking part")
 
 // A Confirmer shows that a Log is as new as a question. A process that was paused cannot tell that from its
-// clock, or from the reports that it has. So it asks after the question. See "Answering" in docs/protocol.md.
+// clock, or from the reports that it has. So it asks after the question. See "Answering" in docs/protocol/recovery.md.
 type Confirmer struct {
 	log     *Log
 	heights map[int]*wait.Poll[int64] // for each peer

@@ -1,9 +1,9 @@
 package order
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"os"
@@ -19,15 +19,11 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
 )
 
-const (
-	keptSegments = 4
-	// snapshotChunk leaves room in a reply for the commit.
-	snapshotChunk = MaxReply - 4096
-)
+const keptSegments = 4
 
 // A disk holds the chain as segment files. A segment is a sequence of [spool] records: a snapshot's
 // body, its commit, and then the blocks that follow. A segment is created atomically with its
-// snapshot, is only appended to, and is pruned by deleting the file.
+// snapshot, is only appended to, and is pruned by deleting the file. Its last blocks may be in the next one too: see [draft].
 //
 // Writes are queued, and stay queued until a flush succeeds, so a full disk
 // loses nothing.
@@ -37,16 +33,18 @@ type disk struct {
 
 	// These belong to the chain's writer.
 	queue []pendingWrite
-	end   int64 // of the last intact record in the newest segment
+	draft *draft // of the next segment, or nil
+	end   int64  // of the last intact record in the newest segment
 
 	mu       sync.Mutex
 	segments []snapshotInfo // one for each segment, oldest first; replaced, never changed
+
+	chunkHashes sync.Map // for the height of each
 }
 
-// A pendingWrite is records to append to the newest segment. If it has a snapshot, the records
-// begin a new segment.
+// A pendingWrite is records to append to the newest segment. Or else it is a new segment.
 type pendingWrite struct {
-	snapshot *snapshotInfo
+	segment  *draft
 	records  []byte
 	syncName bool // of the newest segment, too
 }
@@ -61,39 +59,50 @@ func (d *disk) snapshots() []snapshotInfo {
 	return d.segments
 }
 
-func (d *disk) setSnapshots(snapshots []snapshotInfo) {
+// addSnapshots lists newer segments, in the place of the oldest.
+func (d *disk) addSnapshots(newer ...storedSnapshot) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.segments = snapshots[max(0, len(snapshots)-keptSegments):]
+	for _, s := range newer {
+		d.chunkHashes.Store(s.height, s.chunkHashes)
+		if d.segments = append(slices.Clip(d.segments), s.snapshotInfo); len(d.segments) > keptSegments {
+			d.chunkHashes.Delete(d.segments[0].height)
+			d.segments = d.segments[1:]
+		}
+	}
 }
 
-func (d *disk) queueSnapshot(height int64, body, commit []byte) {
-	records := spool.Plain.Frame(nil, body, commit)
-	o := &snapshotInfo{height, uint32(len(body)), sha256.Sum256(body)}
-	d.queue = append(d.queue, pendingWrite{snapshot: o, records: records})
+func (d *disk) queueSnapshot(height int64, body func(io.Writer) error, commit []byte, canWait bool) {
+	d.queue = append(d.queue, pendingWrite{segment: &draft{path: d.path(height), height: height, body: body, commit: commit, canWait: canWait}})
 }
 
 func (d *disk) queueBlock(record []byte) {
-	if n := len(d.queue); n > 0 {
+	if n := len(d.queue); n > 0 && d.queue[n-1].segment == nil {
 		d.queue[n-1].records = spool.Plain.Frame(d.queue[n-1].records, record)
 	} else {
 		d.queue = append(d.queue, pendingWrite{records: spool.Plain.Frame(nil, record)})
 	}
 }
 
-// flush makes the queued writes durable. After a failure it can be called again.
-func (d *disk) flush() error {
-	for len(d.queue) > 0 {
-		save := d.appendBlocks
-		if d.queue[0].snapshot != nil {
-			save = d.beginSegment
+// flush makes the queued writes durable, but for a snapshot that can wait. After a failure it can be called again.
+func (d *disk) flush() (err error) {
+	for err == nil {
+		anotherSegment := len(d.queue) > 0 && d.queue[0].segment != nil
+		switch {
+		case d.draft != nil && (!d.draft.canWait || d.draft.written.Load() || anotherSegment):
+			err = d.finishDraft()
+		case len(d.queue) == 0:
+			return nil
+		case anotherSegment:
+			d.draft, d.queue = d.queue[0].segment, slices.Clone(d.queue[1:])
+			d.draft.start()
+		default:
+			if err = d.appendBlocks(d.queue[0]); err == nil {
+				d.queue = slices.Delete(d.queue, 0, 1)
+			}
 		}
-		if err := save(d.queue[0]); err != nil {
-			return diskError(err)
-		}
-		d.queue = slices.Delete(d.queue, 0, 1)
 	}
-	return nil
+	return diskError(err)
 }
 
 // probe checks that a write would succeed. Any goroutine may call it.
@@ -122,19 +131,22 @@ func (d *disk) appendBlocks(w pendingWrite) error {
 			return err
 		}
 	}
-	d.end += int64(len(w.records))
+	if d.end += int64(len(w.records)); d.draft != nil {
+		d.draft.blocks = append(d.draft.blocks, w.records...)
+	}
 	return nil
 }
 
-func (d *disk) beginSegment(w pendingWrite) error {
-	if err := durable.MkdirAll(d.dir); err != nil {
+// finishDraft makes the draft, if there is one, the newest segment.
+func (d *disk) finishDraft() error {
+	if d.draft == nil {
+		return nil
+	}
+	if err := d.draft.finish(); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(d.path(w.snapshot.height), w.records); err != nil {
-		return err
-	}
-	d.end = int64(len(w.records))
-	d.setSnapshots(append(slices.Clone(d.snapshots()), *w.snapshot))
+	d.addSnapshots(d.draft.stored)
+	d.end, d.draft = d.draft.end+int64(len(d.draft.blocks)), nil
 	d.prune()
 	return nil
 }
@@ -161,7 +173,7 @@ func (d *disk) load(
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	var snapshots []snapshotInfo
+	var snapshots []storedSnapshot
 	for _, f := range slices.Backward(files) {
 		height, err := strconv.ParseInt(strings.TrimSuffix(f.Name(), ".log"), 10, 64)
 		if err != nil || d.path(height) != filepath.Join(d.dir, f.Name()) {
@@ -172,7 +184,8 @@ func (d *disk) load(
 			return err
 		}
 		defer s.Close()
-		body, bodyOK := s.Next()
+		body, bodyOK := spool.Plain.Section(s, 0)
+		s.Skip()
 		commit, commitOK := s.Next()
 		if !bodyOK || !commitOK {
 			reportCorruption("the snapshot in " + f.Name() + " fails its checksum")
@@ -181,11 +194,15 @@ func (d *disk) load(
 			reportCorruption(f.Name() + " is of an earlier era")
 			continue
 		}
-		snapshots = slices.Insert(snapshots, 0, snapshotInfo{height, uint32(len(body)), sha256.Sum256(body)})
-		if len(snapshots) > 1 {
+		stored, err := hashSnapshot(height, body)
+		if err != nil {
+			return err
+		}
+		if snapshots = slices.Insert(snapshots, 0, stored); len(snapshots) > 1 {
 			continue
 		}
-		if err := restore(body, commit); err != nil {
+		whole, _ := (&spool.Reader{File: s.File, Size: s.Size}).Next()
+		if err := restore(whole, commit); err != nil {
 			return err
 		}
 		if !d.replay(s, replay) {
@@ -195,14 +212,15 @@ func (d *disk) load(
 		// next flush must sync both, before we forget our votes on that block.
 		d.queue = append(d.queue, pendingWrite{syncName: true})
 	}
-	d.setSnapshots(snapshots)
+	d.addSnapshots(snapshots...)
 	return nil
 }
 
 // isEarlier reports whether a snapshot is of an earlier log. An old copy of the folder that is
 // unpacked over the present one brings those back.
-func (d *disk) isEarlier(body, commit []byte) bool {
-	s, err := parseSnapshot(body, commit)
+func (d *disk) isEarlier(body io.Reader, commit []byte) bool {
+	start, _ := io.ReadAll(io.LimitReader(body, 64<<10)) // which has all but the App's part
+	s, err := parseSnapshot(start, commit)
 	return err == nil && slices.ContainsFunc(d.earlier, func(id [32]byte) bool { return chainID(id) == s.state.ChainID })
 }
 
@@ -266,15 +284,17 @@ func (d *disk) snapshotFrom(height int64, offset uint32) ([]byte, error) {
 	s.Skip()
 	left := s.Offset - spool.HeaderSize - int64(offset)
 	commit, ok := s.Next()
-	if !ok || left <= 0 {
+	hashes, held := d.chunkHashes.Load(height)
+	if !ok || !held || left <= 0 {
 		return nil, errNotStored
 	}
-	chunk := make([]byte, min(left, snapshotChunk))
+	chunk := make([]byte, min(left, chunkSize))
 	if _, err := s.ReadAt(chunk, spool.HeaderSize+int64(offset)); err != nil {
 		return nil, err
 	}
 	var b cryptobyte.Builder
 	addField(&b, commit)
+	addField(&b, hashes.([]byte))
 	b.AddBytes(chunk)
 	return b.Bytes()
 }

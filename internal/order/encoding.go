@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 
 	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -45,7 +46,7 @@ func parseDecidedBlock(b []byte) (*decidedBlock, error) {
 	s := cryptobyte.String(b)
 	var commit []byte
 	var pb cmtproto.Block
-	if !readField(&s, &commit) || len(s) > maxBlock || pb.Unmarshal(s) != nil {
+	if !readField(&s, &commit) || len(s) > MaxScale*maxBlock || pb.Unmarshal(s) != nil {
 		return nil, errMalformed
 	}
 	var d decidedBlock
@@ -96,12 +97,21 @@ type snapshot struct {
 	commit *types.Commit
 }
 
-func (s *snapshot) body() []byte {
+// snapshotBody returns what writes the body of a snapshot, given what writes the App's part.
+func snapshotBody(state sm.State, writeApp func(io.Writer) error) func(io.Writer) error {
 	var b cryptobyte.Builder
 	b.AddUint8(formatVersion)
-	addField(&b, s.state.Bytes())
-	b.AddBytes(s.app)
-	return b.BytesOrPanic()
+	addField(&b, state.Bytes())
+	return func(w io.Writer) error { return errors.Join(writing(b.BytesOrPanic())(w), writeApp(w)) }
+}
+
+func (s *snapshot) writeBody(w io.Writer) error { return snapshotBody(s.state, writing(s.app))(w) }
+
+func writing(b []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := w.Write(b)
+		return err
+	}
 }
 
 // parseSnapshot checks that the commit is for the snapshot's last block, but
@@ -137,8 +147,8 @@ func parseSnapshot(body, commit []byte) (*snapshot, error) {
 // A snapshotInfo identifies a snapshot that a server holds.
 type snapshotInfo struct {
 	height int64
-	size   uint32 // of the body
-	hash   [sha256.Size]byte
+	size   uint32            // of the body
+	hash   [sha256.Size]byte // see [storedSnapshot]
 }
 
 // A report is a server's reply to a reportRequest: how far its log reaches, and which snapshots it

@@ -16,7 +16,7 @@ import (
 
 // No commit covers a snapshot's body, so three servers must vouch for it. Their reports do that only
 // while they have their disks. So each server also keeps three signatures for each of its snapshots,
-// and can then restore the others alone. See docs/protocol.md, "Coming back".
+// and can then restore the others alone. See docs/protocol/recovery.md, "Coming back".
 const (
 	endorsementsFile = "endorsements"
 	endorsementSize  = 8 + 4 + 32 + 1 + ed25519.SignatureSize
@@ -171,5 +171,5 @@ func (l *Log) fetchEndorsed(ctx context.Context, peer int, after int64) (*fetche
 	if best.height <= after {
 		return nil, errNotStored
 	}
-	return l.fetchSnapshot(ctx, peer, best)
+	return l.fetchSnapshot(ctx, []int{peer}, best)
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"flag"
@@ -19,7 +18,6 @@ import (
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
-	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
@@ -176,19 +174,16 @@ func FuzzSnapshot(f *testing.F) {
 func FuzzCatchUp(f *testing.F) {
 	s := newSample(f)
 	body := s.snapshot.body()
-	var chunk cryptobyte.Builder
-	addField(&chunk, commitBytes(s.block.commit))
-	chunk.AddBytes(body)
+	offered, chunk := offer(1, body, commitBytes(s.block.commit))
 	f.Add(must.Get(s.log.HandleRequest(1, request{kind: blocksRequest}.bytes())))
-	f.Add(chunk.BytesOrPanic())
-	offered := snapshotInfo{height: 1, size: uint32(len(body)), hash: sha256.Sum256(body)}
+	f.Add(chunk)
 	f.Fuzz(func(t *testing.T, reply []byte) {
 		s.log.cfg.Request = func(context.Context, int, []byte) ([]byte, error) { return reply, nil }
 		if m, err := s.log.fetchBlocks(t.Context(), 1, 0, time.Minute); err == nil &&
 			(len(m.blocks) != 1 || !m.blocks[0].block.HashesTo(s.block.block.Hash())) {
 			t.Error("took other blocks")
 		}
-		if m, err := s.log.fetchSnapshot(t.Context(), 1, offered); err == nil &&
+		if m, err := s.log.fetchSnapshot(t.Context(), []int{1}, offered); err == nil &&
 			(!bytes.Equal(m.snapshot.body(), body) || !m.snapshot.commit.BlockID.Equals(s.block.commit.BlockID)) {
 			t.Error("took another snapshot")
 		}

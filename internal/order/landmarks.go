@@ -21,7 +21,7 @@ import (
 // A snapshot does not show which blocks led to it, and those are soon pruned. But servers with old
 // disks begin a second history only after a pause, and later than the true history's last block.
 // So each server keeps the headers that follow a pause, and shows one to a peer that is about to
-// take a snapshot. See docs/protocol.md, "Two histories".
+// take a snapshot. See docs/protocol/recovery.md, "Two histories".
 const (
 	landmarksFile = "landmarks"
 	minPause      = 5 * time.Second

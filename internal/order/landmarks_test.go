@@ -33,8 +33,12 @@ func loadedLog(t testing.TB, dir string) *Log {
 // have a statement, and are decided an hour later. Every history pauses for a minute at block 3.
 func handMadeLog(t testing.TB, height, forkAt int64) *Log {
 	l := loadedLog(t, t.TempDir())
-	c, last := l.chain, &types.Commit{}
-	var blocks []*decidedBlock
+	must.Get(0, l.applyFetched(&fetchedLog{blocks: handMadeBlocks(l.chain, height, forkAt)}))
+	return loadedLog(t, l.cfg.Dir) // as after a restart
+}
+
+func handMadeBlocks(c *chain, height, forkAt int64) (blocks []*decidedBlock) {
+	last := &types.Commit{}
 	for state := c.state; state.LastBlockHeight < height; {
 		h := state.LastBlockHeight + 1
 		now, statements := time.Unix(1+h+60*min(h/3, 1), 0).UTC(), types.Txs(nil)
@@ -53,8 +57,7 @@ func handMadeLog(t testing.TB, height, forkAt int64) *Log {
 		blocks = append(blocks, &decidedBlock{block, last, parts})
 		state = must.Get(execute(state, blocks[h-1]))
 	}
-	must.Get(0, l.applyFetched(&fetchedLog{blocks: blocks}))
-	return loadedLog(t, l.cfg.Dir) // as after a restart
+	return blocks
 }
 
 const noFork = 1000

@@ -290,3 +290,18 @@ func TestAClockThatIsSetBackDoesNotDelayTheNextHeight(t *testing.T) {
 		}
 	})
 }
+
+// The ticker's lock stands for a processor that the server does not get.
+func TestATimeoutLeavesOutTheTimeWithoutAProcessor(t *testing.T) {
+	t.Parallel()
+	const wait = 300 * time.Millisecond
+	ticker := newTicker[timeout](nil, nil, nil)
+	ticker.mu.Lock()
+	ticker.set(timeout{wait, 1, 0, cstypes.RoundStepPrevoteWait})
+	time.Sleep(wait)
+	began := time.Now()
+	ticker.mu.Unlock()
+	if <-ticker.Chan(); time.Since(began) < wait-timerStep {
+		t.Errorf("it gave the others only %v", time.Since(began))
+	}
+}

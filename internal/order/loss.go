@@ -2,7 +2,7 @@ package order
 
 // A loss is what a server that has lost some of its files still knows of its own signatures. It may
 // sign at a height only if it knows all that it has signed there. No peer is asked, because liars
-// could hold back the very vote that matters. See docs/protocol.md, "Lost votes".
+// could hold back the very vote that matters. See docs/protocol/recovery.md, "Lost votes".
 type loss struct {
 	signed step  // the last that is marked
 	copied step  // the last in the copy of its votes

@@ -287,10 +287,10 @@ func TestNoncesFitInAFullBlockAndReachNoApp(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0)
 	l, starting := c.reload(c.configs[7-1]), newNonces()
-	app := application{host: &host{chain: l.chain, pool: l.pool}}
+	app := application{host: &host{chain: l.chain, pool: l.pool}, scale: 1}
 	for range MaxStatements {
 		raw := c.newStatement("", 0)
-		l.pool.senders[0].bulk.add(&pendingStatement{raw: raw, id: [32]byte(append(raw, make([]byte, 32)...))}, false)
+		l.pool.senders[0].bulk.add(&pendingStatement{raw: raw, id: [32]byte(append(raw, make([]byte, 32)...))}, l.pool.room(1))
 	}
 	propose := func(height int64) [][]byte {
 		txs := must.Get(app.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Height: height, MaxTxBytes: maxBlock})).Txs

@@ -4,8 +4,8 @@
 // Agreement is CometBFT's: its consensus state machine and gossip run unchanged
 // (engine.go), with a few more rules that keep two liars from stalling it (locks.go). What
 // surrounds them is ours, because the stock node cannot recover unaided: the mempool (pool.go), the
-// links between servers (network.go), the committed blocks (chain.go), the files (disk.go), the record
-// of our votes (wal.go, resume.go), catching up (catchup.go, landmarks.go, trail.go,
+// links between servers (network.go), the committed blocks (chain.go), the files (disk.go, snapshots.go), the record
+// of our votes (wal.go, resume.go), catching up (catchup.go, download.go, landmarks.go, trail.go,
 // endorsements.go), and when a server that starts may sign (start.go, progress.go, loss.go, nonces.go, word.go).
 //
 // The terms here are CometBFT's. A server is a validator, and a statement is a transaction. A
@@ -13,7 +13,7 @@
 // prevotes and precommits. The protocol calls that an attempt, because its own rounds are rounds of
 // posts, of which this package knows nothing.
 //
-// Start reading at [Log.Run]. The rules are in docs/protocol.md, "Ordering". All that we rely on in
+// Start reading at [Log.Run]. The rules are in docs/protocol/ordering.md, "Ordering". All that we rely on in
 // CometBFT is listed in upgrade_test.go.
 package order
 
@@ -22,6 +22,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -42,14 +43,16 @@ const (
 
 	// MaxStatement is the size of the largest statement.
 	MaxStatement = 64 << 10
-	// MaxStatements is the most statements in a block, whoever proposes it.
+	// MaxStatements is the most statements in a block, whoever proposes it, for each unit of scale.
 	MaxStatements = 512
+	// MaxScale is the most that [App.Scale] may be.
+	MaxScale = 4
 	// MaxReply is the size of the largest result of [Log.HandleRequest].
-	MaxReply = 4 << 20
+	MaxReply = max(chunkSize, MaxScale*maxBlock) + 64<<10
 	// MaxRequest is the size of the largest request passed to Config.Request.
 	MaxRequest = 32
 
-	maxBlock = 1 << 20
+	maxBlock = 1 << 20 // for each unit of scale
 )
 
 // A Block is a batch of statements that five servers have committed. It may be
@@ -64,8 +67,8 @@ type Block struct {
 }
 
 // An App is the state machine that the log drives. It lives in memory and
-// starts empty. Apply, Snapshot and Restore are called one at a time, from Run
-// on, with heights that only grow; Check at any time. All may call the Log.
+// starts empty. Check is called at any time. The others are called one at a time, from Run
+// on, with heights that only grow. All may call the Log.
 type App interface {
 	// Check returns an error if the statement is invalid or would have no effect now. Urgent
 	// statements overtake the others. Room in the pool is charged to the server that sent a
@@ -73,9 +76,14 @@ type App interface {
 	// room.
 	Check(statement []byte) (urgent bool, err error)
 	Apply(Block)
-	// Snapshot must return the same bytes on every server at the same height.
-	Snapshot() []byte
+	// DeferSnapshot quickly returns what writes the present state. That may run at any later time, and more
+	// than once. It must write the same bytes on every server at the same height.
+	DeferSnapshot() func(io.Writer) error
 	Restore([]byte) error
+	// Size returns roughly how many bytes a snapshot has. Scale returns by how much to multiply the
+	// size of blocks and the rates of links, from 1 to MaxScale. Both must follow from the state alone.
+	Size() int
+	Scale() int
 }
 
 // Config describes one server's place in the log.
@@ -101,6 +109,9 @@ type Config struct {
 	// Warm says that this process took part in an earlier log. So it has forgotten no vote in this one,
 	// and need not wait for missing servers.
 	Warm bool
+	// Gather is how long an urgent statement waits for those of five servers, before it begins a block. Most are
+	// votes, and a block with fewer than five only delays the one that decides.
+	Gather time.Duration
 	// Behind, if set, reports whether there is proof that the log has gone further than the App has.
 	// The Log then stops signing until it has caught up.
 	Behind func() bool
@@ -140,13 +151,16 @@ type Status struct {
 	Queued   int   // bytes of this server's own statements that wait for a block, except urgent ones
 	CaughtUp bool  // taking part, and within a few blocks of the tip
 	// Current is CaughtUp, with evidence that the log has not gone on elsewhere. Only then may a
-	// server say that something is not in the log. See "Answering" in docs/protocol.md.
+	// server say that something is not in the log. See "Answering" in docs/protocol/recovery.md.
 	Current bool
 	Joined  bool // this process has been free to sign
 	Hold    Hold // the wait that the operator can end, or ""
 	Peers   [servers]PeerStatus
 	Err     error // why this server cannot take part; Run keeps trying. It wraps ErrDisk if the disk is the cause
 }
+
+// CurrentFor is how old the evidence for [Status.Current] can be.
+const CurrentFor = reportTimeout
 
 // PeerStatus is what a peer says of itself.
 type PeerStatus struct {
@@ -218,6 +232,7 @@ func New(cfg Config, app App) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{cfg: cfg, chain: c, pool: newPool(cfg.Self, app), halt: func(error) {}}
+	l.pool.gather = cfg.Gather
 	for i := range l.landmarkLimits {
 		l.landmarkLimits[i] = rate.NewLimiter(4, 32)
 	}
@@ -233,6 +248,7 @@ func (l *Log) Run(ctx context.Context) error {
 		return err
 	}
 	l.pool.committed(l.chain.head().height, nil)
+	defer l.chain.disk.finishDraft()
 
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -325,6 +341,9 @@ func (l *Log) Status() Status {
 	s.Peers[l.cfg.Self-1] = PeerStatus{Connected: true, Height: head.height}
 	return s
 }
+
+// AppSize returns what [App.Size] was after the last block.
+func (l *Log) AppSize() int { return l.chain.head().appSize }
 
 func (l *Log) currentEngine() *engine {
 	l.mu.Lock()

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
+// The sizes and rates here are for each unit of [App.Scale].
 const (
 	// sendWindow is how many bytes of each of its two queues a server sends ahead of the commits. A
 	// peer keeps twice as much for that server, and drops the rest.
@@ -42,6 +43,7 @@ type pendingStatement struct {
 	id          [sha256.Size]byte
 	height      int64 // at which its sender checked it
 	refusedOnce bool  // at a lower height than that
+	checkedAt   time.Time
 
 	sentOn [servers]*link // for our own statements; belongs to broadcast
 }
@@ -57,8 +59,8 @@ type queue struct {
 	cost       int
 }
 
-func (q *queue) add(e *pendingStatement, bounded bool) bool {
-	if q.ids[e.id] || bounded && q.cost+e.cost() > 2*sendWindow {
+func (q *queue) add(e *pendingStatement, room int) bool {
+	if q.ids[e.id] || q.cost+e.cost() > room {
 		return false
 	}
 	if q.ids == nil {
@@ -92,29 +94,32 @@ func (q *queue) front(room int) []*pendingStatement {
 type senderQueues struct {
 	unchecked, urgent, bulk queue
 	wake                    chan struct{} // notified of each new statement and block
+	budget                  *rate.Limiter // for checks
 }
 
-// A pool is the mempool: it holds the statements that wait for a block. Each server sends its own
-// statements straight to the six others and relays nothing. So every statement is charged to the
+// A pool is the mempool: it holds the statements that wait for a block. Each server sends what it submits
+// straight to the six others, whoever signed it, and relays nothing. So every statement is charged to the
 // link that it came on, and no server can use another's room.
 type pool struct {
 	self      int
 	app       App
+	gather    time.Duration // see [Config.Gather]
 	available chan struct{} // tells the engine that there is something to propose
 	changed   chan struct{} // tells broadcast that there may be something to send
 
 	mu              sync.Mutex // never held while calling the app
+	scale           int
 	height          int64
 	senders         [servers]senderQueues
 	links           [servers]*link
 	lastWakeHeight  int64 // the height after which we last woke the engine
 	lastWakeTime    time.Time
 	bulkPausedUntil time.Time   // until then, a few bulk statements begin no block
-	wakeTimer       *time.Timer // for the end of bulkInterval, or of that pause
+	wakeTimer       *time.Timer // for the end of bulkInterval, of that pause, or of gather
 }
 
 func newPool(self int, app App) *pool {
-	p := &pool{self: self, app: app, available: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
+	p := &pool{self: self, app: app, scale: 1, available: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
 	p.wakeTimer = time.AfterFunc(math.MaxInt64, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -122,8 +127,26 @@ func newPool(self int, app App) *pool {
 	})
 	for i := range p.senders {
 		p.senders[i].wake = make(chan struct{}, 1)
+		p.senders[i].budget = rate.NewLimiter(checkRate, 2*sendWindow)
 	}
 	return p
+}
+
+func (p *pool) setScale(scale int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.scale = scale
+	for i := range p.senders {
+		p.senders[i].budget.SetLimit(rate.Limit(scale * checkRate))
+	}
+}
+
+// room returns how much each of a server's queues may hold. The caller holds p.mu.
+func (p *pool) room(server int) int {
+	if server == p.self {
+		return math.MaxInt
+	}
+	return p.scale * 2 * sendWindow
 }
 
 func (p *pool) run(ctx context.Context) {
@@ -148,14 +171,14 @@ func (p *pool) receive(server int, height int64, raw []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := &p.senders[server-1]
-	if !s.urgent.ids[e.id] && !s.bulk.ids[e.id] && s.unchecked.add(e, server != p.self) {
+	if !s.urgent.ids[e.id] && !s.bulk.ids[e.id] && s.unchecked.add(e, p.room(server)) {
 		notify(s.wake)
 	}
 }
 
 // check passes one server's statements through App.Check.
 func (p *pool) check(ctx context.Context, server int) {
-	s, budget := &p.senders[server-1], rate.NewLimiter(checkRate, 2*sendWindow)
+	s := &p.senders[server-1]
 	for ctx.Err() == nil {
 		e, height := p.nextUnchecked(s)
 		if e == nil {
@@ -165,7 +188,7 @@ func (p *pool) check(ctx context.Context, server int) {
 			}
 			continue
 		}
-		if server != p.self && wait.Tokens(ctx, budget, max(len(e.raw), minCheckCost)) != nil {
+		if server != p.self && wait.Tokens(ctx, s.budget, max(len(e.raw), minCheckCost)) != nil {
 			return
 		}
 		urgent, err := p.app.Check(e.raw)
@@ -174,12 +197,12 @@ func (p *pool) check(ctx context.Context, server int) {
 		// while we are behind its sender may be valid once we have caught up.
 		if s.unchecked.ids[e.id] && (err == nil || height >= e.height) {
 			s.unchecked.remove(e.id)
-			e.height = height
+			e.height, e.checkedAt = height, time.Now()
 			q := &s.bulk
 			if urgent {
 				q = &s.urgent
 			}
-			if err == nil && q.add(e, server != p.self) {
+			if err == nil && q.add(e, p.room(server)) {
 				p.wakeEngine()
 				notify(p.changed)
 			}
@@ -222,7 +245,7 @@ func (p *pool) connect(l *link) {
 func (p *pool) broadcast() {
 	p.mu.Lock()
 	own := &p.senders[p.self-1]
-	urgent, bulk := own.urgent.front(sendWindow), own.bulk.front(sendWindow)
+	urgent, bulk := own.urgent.front(p.scale*sendWindow), own.bulk.front(p.scale*sendWindow)
 	height, links := p.height, p.links
 	p.mu.Unlock()
 
@@ -280,7 +303,7 @@ func (p *pool) committed(height int64, statements [][]byte) {
 	pause := max(time.Until(p.bulkPausedUntil), 0)
 	for i, id := range ids {
 		if !p.isChecked(id) {
-			pause += time.Duration((&pendingStatement{raw: statements[i]}).cost()) * time.Second / checkRate
+			pause += time.Duration((&pendingStatement{raw: statements[i]}).cost()) * time.Second / time.Duration(p.scale*checkRate)
 		}
 	}
 	p.bulkPausedUntil = time.Now().Add(min(pause, maxBulkPause))
@@ -300,15 +323,20 @@ func (p *pool) committed(height int64, statements [][]byte) {
 // wakeEngine ends the pause before the next block, now or in a moment, if there
 // is anything to propose. The caller holds p.mu.
 func (p *pool) wakeEngine() {
-	var urgent, bulk int
+	voters, bulk, pause := 0, 0, time.Duration(math.MaxInt64)
 	for i := range p.senders {
-		urgent, bulk = urgent+p.senders[i].urgent.cost, bulk+p.senders[i].bulk.cost
+		if urgent := p.senders[i].urgent.statements; len(urgent) > 0 {
+			voters, pause = voters+1, min(pause, p.gather-time.Since(urgent[0].checkedAt))
+		}
+		bulk += p.senders[i].bulk.cost
 	}
-	if urgent+bulk == 0 || p.lastWakeHeight == p.height {
+	if voters+bulk == 0 || p.lastWakeHeight == p.height {
 		return
 	}
-	pause := max(bulkInterval-time.Since(p.lastWakeTime), time.Until(p.bulkPausedUntil))
-	if pause > 0 && urgent == 0 && bulk < maxBlock/2 {
+	if bulk > 0 {
+		pause = min(pause, max(bulkInterval-time.Since(p.lastWakeTime), time.Until(p.bulkPausedUntil)))
+	}
+	if pause > 0 && voters < quorum && bulk < maxBlock/2 {
 		p.wakeTimer.Reset(pause)
 		return
 	}

@@ -44,6 +44,23 @@ func fill(p *pool, server int, prefix string, count, size int) {
 	synctest.Wait()
 }
 
+func TestVotesGatherIntoOneBlock(t *testing.T) {
+	const gather, apart = 150 * time.Millisecond, 20 * time.Millisecond
+	for voters, want := range map[int]time.Duration{1: gather, quorum - 1: gather, quorum: (quorum - 1) * apart} {
+		withPool(t, acceptAll, func(t *testing.T, p *pool) {
+			p.gather = gather
+			p.committed(1, nil)
+			began := time.Now()
+			for i := range voters {
+				time.AfterFunc(time.Duration(i)*apart, func() { p.receive(i+1, 0, fmt.Append(nil, "!", i)) })
+			}
+			if <-p.available; time.Since(began) != want {
+				t.Errorf("the votes of %d servers began a block after %v, not %v", voters, time.Since(began), want)
+			}
+		})
+	}
+}
+
 func TestSpamCrowdsOutNobody(t *testing.T) {
 	withPool(t, acceptAll, func(t *testing.T, p *pool) {
 		for range 3 {
@@ -150,7 +167,7 @@ func TestHostileProposalsAreRejected(t *testing.T) {
 		"too large":           {2, [][]byte{make([]byte, MaxStatement+1)}, false},
 		"before any clock":    {1, make([][]byte, 1), false},
 	} {
-		r := must.Get(application{}.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: c.height, Txs: c.txs}))
+		r := must.Get(application{scale: 1}.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: c.height, Txs: c.txs}))
 		if r.IsAccepted() != c.accept {
 			t.Errorf("%s: accepted = %v", name, r.IsAccepted())
 		}

@@ -22,7 +22,7 @@ import (
 const lostFile = "lost"
 
 // A progress is what a server knows of its own past: how far it once got, and whether it has lost
-// votes since. It belongs to the chain's writer. See docs/protocol.md, "Coming back".
+// votes since. It belongs to the chain's writer. See docs/protocol/recovery.md, "Coming back".
 type progress struct {
 	cfg  *Config
 	lost atomic.Bool // any goroutine may read it

@@ -76,7 +76,7 @@ func TestFalseBlocksAreNotTaken(t *testing.T) {
 		return fieldThen(s.commitWith(func(c *cmtproto.Commit) { c.BlockID.Hash, c.BlockID.PartSetHeader = hash, parts.ToProto() }), block)
 	}
 	c := s.log.chain
-	huge := types.MakeBlock(1, []types.Tx{make([]byte, maxBlock)}, &types.Commit{}, nil)
+	huge := types.MakeBlock(1, []types.Tx{make([]byte, MaxScale*maxBlock)}, &types.Commit{}, nil)
 	huge.Header = s.block.block.Header
 	huge.DataHash = huge.Data.Hash()
 	for name, b := range map[string][]byte{
@@ -138,22 +138,29 @@ func TestABlockMustFollowOurs(t *testing.T) {
 func TestFalseSnapshotsAreNotTaken(t *testing.T) {
 	s := newSample(t)
 	body, commit := s.snapshot.body(), commitBytes(s.block.commit)
-	fetch := func(body, commit []byte, size int) error {
-		s.log.cfg.Request = func(context.Context, int, []byte) ([]byte, error) { return fieldThen(commit, body), nil }
-		_, err := s.log.fetchSnapshot(t.Context(), 1, snapshotInfo{height: 1, size: uint32(size), hash: sha256.Sum256(body)})
+	fetch := func(commit []byte, more ...byte) error {
+		offered, reply := offer(1, body, commit)
+		s.log.cfg.Request = func(context.Context, int, []byte) ([]byte, error) { return append(reply, more...), nil }
+		_, err := s.log.fetchSnapshot(t.Context(), []int{1}, offered)
 		return err
 	}
-	if err := fetch(body, commit, len(body)); err != nil {
+	if err := fetch(commit); err != nil {
 		t.Fatal(err)
 	}
-	if fetch(body, commit, len(body)-1) == nil {
+	if fetch(commit, 0) == nil {
 		t.Error("a snapshot longer than its offer was taken")
 	}
 	for name, change := range map[string]func(*cmtproto.Commit){"unsigned": unsigned, "of another block": elsewhere, "of another height": higher} {
-		if fetch(body, s.commitWith(change), len(body)) == nil {
+		if fetch(s.commitWith(change)) == nil {
 			t.Errorf("a snapshot was taken with a commit that is %s", name)
 		}
 	}
+
+	body[0]++
+	if fetch(commit) == nil {
+		t.Error("a snapshot of a later version was taken")
+	}
+	body[0]--
 
 	withState := func(change func(*cmtstate.State), more ...byte) []byte {
 		pb := must.Get(s.snapshot.state.ToProto())
@@ -278,7 +285,7 @@ func TestProposalsBeyondTheLimitsAreRejected(t *testing.T) {
 		"a statement too large":     {Height: 2, Txs: [][]byte{make([]byte, MaxStatement+1)}},
 		"a statement with no clock": {Height: 1, Txs: [][]byte{{1}}},
 	} {
-		if must.Get(application{}.ProcessProposal(t.Context(), r)).IsAccepted() {
+		if must.Get(application{scale: 1}.ProcessProposal(t.Context(), r)).IsAccepted() {
 			t.Errorf("%s: accepted", name)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // the votes that led there. It replays nothing, so no message can make it panic or take another path.
 //
 // The peers' votes at that very step are not kept. Each peer sends them again on its new link, and
-// the engine takes its next step as they come. See docs/protocol.md, "The log's files".
+// the engine takes its next step as they come. See docs/implementation/log.md, "The log's files".
 func (e *engine) resume(b *ballot) error {
 	s := &e.state.RoundState
 	s.Round = b.last.round

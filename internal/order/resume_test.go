@@ -93,7 +93,7 @@ func (w *replayWorld) fetchFrom(p, from *puppet, height int64) {
 	for p.chain.head().height < height {
 		m, err := p.fetchBlocks(w.t.Context(), 0, p.chain.head().height, time.Second)
 		if snapshots := from.chain.disk.snapshots(); err != nil {
-			m = must.Get(p.fetchSnapshot(w.t.Context(), 0, snapshots[len(snapshots)-1]))
+			m = must.Get(p.fetchSnapshot(w.t.Context(), []int{0}, snapshots[len(snapshots)-1]))
 			m.follows = p.chain.head().height
 		}
 		must.Get(0, p.applyFetched(m))

@@ -268,7 +268,7 @@ func TestOldDisksWaitForTheBlocksThatTheyHaveMarked(t *testing.T) {
 }
 
 // Four whole machines go back, marks and all, to when two others stopped. The six then hold what a power
-// cut leaves. Only their wait lets the seventh bring the true log: see journal/bug-55-late-after-power-cut.md.
+// cut leaves. Only their wait lets the seventh bring the true log: see journal/bugs/bug-55-late-after-power-cut.md.
 func TestSixWithSoundMarksWaitForTheServerThatHasTheTrueLog(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()

@@ -15,13 +15,12 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
-	"github.com/lanternwall/lanternwall/internal/sys/spool"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 // The trail has the start of the hash of each block that a server has applied, long after the block is
 // pruned. It tells a peer whether a snapshot follows from that peer's last block. A peer that cannot tell
-// waits for its operator's word, and sets its state aside first. See docs/protocol.md, "Two histories".
+// waits for its operator's word, and sets its state aside first. See docs/protocol/recovery.md, "Two histories".
 const (
 	trailFile    = "trail"
 	trailHash    = 8
@@ -155,12 +154,9 @@ func countHashes(stretch []byte, n int64) (known int64) {
 
 // setAside saves the present state where nothing prunes it. The file is a segment without blocks.
 func (c *chain) setAside() (path string, err error) {
-	aside, s := disk{dir: filepath.Join(c.cfg.Dir, asideDir)}, snapshot{state: c.state, app: c.app.Snapshot()}
-	if err := durable.MkdirAll(aside.dir); err != nil {
-		return "", err
-	}
-	path = aside.path(c.state.LastBlockHeight)
-	return path, durable.WriteFile(path, spool.Plain.Frame(nil, s.body(), commitBytes(c.head().commit)))
+	aside := disk{dir: filepath.Join(c.cfg.Dir, asideDir)}
+	d := draft{path: aside.path(c.state.LastBlockHeight), body: snapshotBody(c.state, c.app.DeferSnapshot()), commit: commitBytes(c.head().commit)}
+	return d.path, d.finish()
 }
 
 // Erase removes the log in dir. What the log has set aside may be the last copy of the true history. So that

@@ -45,7 +45,7 @@ func TestALedgerThatNobodyRemembersIsSetAside(t *testing.T) {
 	t.Parallel()
 	l, others := handMadeLog(t, 7, noFork), handMadeLog(t, 22, 5)
 	others.chain.landmarks.kept = nil
-	lie, ledger, aside := l.chain.trailAt(7), l.chain.app.Snapshot(), filepath.Join(l.cfg.Dir, asideDir)
+	lie, ledger, aside := l.chain.trailAt(7), l.chain.app.(*testApp).Snapshot(), filepath.Join(l.cfg.Dir, asideDir)
 	forgetful := withTrails(lie, lie, nil, nil, nil)
 
 	must.Get(0, os.WriteFile(aside, nil, 0o600)) // so that the folder cannot be made
@@ -64,7 +64,7 @@ func TestALedgerThatNobodyRemembersIsSetAside(t *testing.T) {
 	if l.word.given(HeldForTrails) {
 		t.Error("the word would count for the next snapshot too")
 	}
-	if kept := loadedLog(t, aside).chain; kept.head().height != 7 || !bytes.Equal(kept.app.Snapshot(), ledger) {
+	if kept := loadedLog(t, aside).chain; kept.head().height != 7 || !bytes.Equal(kept.app.(*testApp).Snapshot(), ledger) {
 		t.Errorf("what was set aside is at block %d", kept.head().height)
 	}
 }

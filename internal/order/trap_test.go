@@ -53,16 +53,15 @@ func TestTrapForgedSnapshot(t *testing.T) {
 
 	forged := snapshot{state: liar.currentEngine().state.GetState(), app: liar.app.Snapshot()}
 	forged.app[len(forged.app)-1] ^= 1
-	body, commit := forged.body(), liar.chain.head().commit
+	commit := liar.chain.head().commit
+	offered, reply := offer(height, forged.body(), commitBytes(commit))
 	c.setLie(func(peer int, r request, honest []byte) []byte {
 		if peer > 2 {
 			return honest
 		} else if r.kind == reportRequest {
-			return (&report{voting: true, commit: commit, snapshots: []snapshotInfo{{height, uint32(len(body)), sha256.Sum256(body)}}}).bytes()
+			return (&report{voting: true, commit: commit, snapshots: []snapshotInfo{offered}}).bytes()
 		}
-		var b cryptobyte.Builder
-		addField(&b, commitBytes(commit))
-		return append(b.BytesOrPanic(), body...)
+		return reply
 	})
 	rejoin()
 

@@ -37,6 +37,8 @@ var assumptions = []struct{ that, test string }{
 	{"it has nine kinds of message, whose cost and effect the links know", "TestEngineHasTheMessagesThatWeKnow"},
 	{"a message keeps its size when it is decoded, also by the version before", "TestFiveCommitAndFourDoNot"},
 	{"a server's own old prevote is the only vote that can hang it", "TestTrapOwnOldPrevote"},
+	// pacer.go
+	{"it asks whether a peer is running before each pass of gossip, and nowhere else", "TestEngineAsksBeforeEachPassOfGossip"},
 	// engine.go
 	{"it logs msgBlockComplete and msgConsensusFailure, in those words", "TestEngineSaysWhatWeListenFor"},
 	{"it logs msgBlockComplete before it looks at the block, and can then be made to forget it", "TestNonCanonicalBlocks"},

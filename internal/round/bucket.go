@@ -1,49 +1,61 @@
 package round
 
 import (
+	"slices"
+
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/batch"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// A Bucket is up to 256 clients that the log admitted together.
+// A Bucket is up to 256 claims that the log admitted together.
 type Bucket struct {
 	Index       int
-	Submissions []receipt.SubmissionID
-	SignedBy    int // how many servers
+	Refs        []submission.Ref
+	ReceiptedBy int // how many servers, of which two may have lied
 
-	prepared   bool // this server has every submission's seeds
-	tree       *receipt.Tree
-	signatures [federation.Size][]byte
+	prepared bool // this server has every claim, and its seeds
+	receipts [federation.Size][]submission.MAC
+	released bool // its receipts go to clients as they come
 }
 
-// A bucketPosition is where an admitted client is in the round.
-type bucketPosition struct {
-	bucket   *Bucket
-	position int
-}
-
-func (p bucketPosition) submissionID() receipt.SubmissionID { return p.bucket.Submissions[p.position] }
-
-// watchBuckets starts work on each bucket that appears in the ledger.
-func (r *Round) watchBuckets() {
-	for r.Await(r.Alive, func() bool { return len(r.buckets) < len(r.Buckets) }) == nil {
-		b := &Bucket{Index: len(r.buckets), Submissions: r.Buckets[len(r.buckets)]}
-		r.Unlocked(func() { b.tree = receipt.NewTree(r.Federation, r.Number, b.Index, b.Submissions) })
+// startBuckets starts work on each bucket that is new in the ledger.
+func (r *Round) startBuckets() {
+	for len(r.buckets) < len(r.Buckets) {
+		b := &Bucket{Index: len(r.buckets), Refs: r.Buckets[len(r.buckets)]}
 		r.buckets = append(r.buckets, b)
-		for i, m := range b.Submissions {
-			r.admitted[m.Client] = bucketPosition{b, i}
+		for i, ref := range b.Refs {
+			r.batches.admit(ref)
+			r.receipts.admit(ref.Client, b, i)
 		}
-		r.Changed.Broadcast()
-		r.Spawn(func() { r.signBucket(b) })
+		r.admitted += len(b.Refs)
+		r.Spawn(func() { r.prepare(b) })
 	}
 }
 
-// signBucket signs a bucket, once the table has prepared that bucket and its seeds are on disk.
-func (r *Round) signBucket(b *Bucket) {
-	maySign := r.table.Prepare(b)
-	b.prepared = true
-	if held, _ := r.Lookup(b.Submissions); !maySign || r.saveHeld(r.Alive, held) != nil {
+// prepare gets a bucket's claims and roots onto the disk, hands them to the table, and gives the receipts.
+// What this server's own MAC said of a claim no longer matters: an honest server has found its own right.
+func (r *Round) prepare(b *Bucket) {
+	bodies, err := r.batches.await(b.Refs)
+	if err != nil {
+		return
+	}
+	if r.Federation.Long() && b.Index < r.bucketsAtStart { // small buckets are quicker to repair all together
+		r.Until(r.Alive, &r.hostChanged, func() bool { return !r.isRepairingStanding() })
+	}
+	var held []submission.Held
+	var receipts []submission.MAC
+	var missing [][32]byte
+	derive := func() { held, receipts, missing = r.derive(b.Refs, bodies) }
+	for r.Unlocked(derive); missing != nil; r.Unlocked(derive) {
+		if r.repairRoots(r.Alive, r.Number, missing) != nil || !r.Sleep(r.Alive, 0) {
+			return
+		}
+	}
+	mayReceipt := r.table.Prepare(b, held)
+	if b.prepared = true; !mayReceipt {
 		return
 	}
 	for r.Disk.Failing() { // it could not be relied on to finish the round
@@ -51,52 +63,56 @@ func (r *Round) signBucket(b *Bucket) {
 			return
 		}
 	}
-	var signature []byte
-	r.Unlocked(func() { signature = b.tree.Sign(r.Key) })
-	r.appendToFeed(&wire.BucketSignature{Bucket: uint32(b.Index), Signature: signature})
-	r.addBucketSignature(b, r.Self, signature)
+	r.appendToFeed(&wire.Receipts{Bucket: uint32(b.Index), MACs: receipts})
+	r.receipts.add(b, r.Self, receipts)
 }
 
-func (r *Round) handleBucketSignature(from int, m *wire.BucketSignature) {
-	// The peer may have seen the bucket's block a moment before this server.
-	if r.Await(r.Alive, func() bool { return uint64(m.Bucket) < uint64(len(r.buckets)) }) != nil {
-		return
-	}
-	b, valid := r.buckets[m.Bucket], false
-	r.Unlocked(func() { valid = b.tree.Verify(from, m.Signature) })
-	if !valid {
-		r.ReportLie(from, LieReceipt, r.Number)
-		return
-	}
-	r.addBucketSignature(b, from, m.Signature)
-}
-
-// addBucketSignature adds a valid signature to a bucket. The fifth signature sends the receipts.
-func (r *Round) addBucketSignature(b *Bucket, server int, signature []byte) {
-	if b.signatures[server-1] != nil {
-		return
-	}
-	b.signatures[server-1] = signature
-	b.SignedBy++
-	if b.SignedBy == federation.Quorum {
-		for _, m := range b.Submissions {
-			r.sendReceipt(m.Client)
+// derive returns the seeds and receipts of admitted claims, or else the dealings whose roots are missing.
+// It does not need the lock.
+func (r *Round) derive(
+	refs []submission.Ref, bodies []*batch.Batch,
+) (held []submission.Held, receipts []submission.MAC, missing [][32]byte) {
+	headers, seeds := make([]submission.Header, len(refs)), make([]submission.Seeds, len(refs))
+	held, receipts = make([]submission.Held, len(refs)), make([]submission.MAC, len(refs))
+	var roots submission.ServerRoots
+	defer clear(roots[:])
+	for i, ref := range refs {
+		headers[i] = bodies[i].Header(int(ref.Place))
+		if !r.Roots.Get(&headers[i], &roots) {
+			missing = append(missing, headers[i].Dealing)
+			continue
 		}
+		roots.Seeds(&headers[i], r.Self, &seeds[i])
+		key := roots.MACKey(&headers[i], r.Self)
+		held[i] = submission.Held{Header: &headers[i], Seeds: &seeds[i]}
+		receipts[i] = key.Receipt(bodies[i].ClaimHash(int(ref.Place)), ref.Stands)
 	}
+	return held, receipts, missing
 }
 
-// sendReceipt sends a client its receipt, if five servers have signed its bucket and the client is
-// waiting at this server.
-func (r *Round) sendReceipt(client uint32) {
-	conn, p := r.receiptConns[client], r.admitted[client]
-	if conn == nil || p.bucket == nil || p.bucket.SignedBy < federation.Quorum {
-		return
-	}
-	delete(r.receiptConns, client)
-	signatures := p.bucket.signatures
-	r.Go(func() { // a client that does not read must delay nobody
-		r.Unlocked(func() {
-			conn.Send(&wire.Receipt{Round: r.Number, Bytes: p.bucket.tree.Receipt(p.position, signatures).Bytes()})
-		})
-	})
+// repairing reports whether the server may lack something of the round that it promised to keep
+// before its disk was lost. If the server reported itself healthy meanwhile, operators who rebuild
+// their servers one after another could lose a seed between them.
+//
+// After the close a server also promises the sum and the record, in votes that a liar can
+// keep from the log until later. So only publication ends the doubt about such a round.
+func (r *Round) repairing() bool {
+	return r.closedAtStart || r.oldPassMayCount() || r.lacksSeeds(r.bucketsPromised)
+}
+
+// noteStart notes how far the round may have come in the server's earlier runs.
+func (r *Round) noteStart(view ledger.View) {
+	r.bucketsAtStart, r.batchesAtStart, r.closedAtStart = len(view.Buckets), len(view.Batches), !view.Closed.IsZero()
+	r.bucketsPromised = r.bucketsAtStart
+}
+
+// oldPassMayCount reports whether a long round has a pending item that an earlier run may have passed. The
+// ledger need not have the pass, since a liar can hold it back. No clock can tell: items lapse by served time.
+func (r *Round) oldPassMayCount() bool {
+	return r.Federation.Long() && !r.closed() && r.FirstPending < r.batchesAtStart
+}
+
+// lacksSeeds reports whether the server lacks any seed of the round's first n buckets.
+func (r *Round) lacksSeeds(n int) bool {
+	return len(r.buckets) < n || slices.ContainsFunc(r.buckets[:n], func(b *Bucket) bool { return !b.prepared })
 }

@@ -8,126 +8,21 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round/roundtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// badForward returns a forward with a true header, and a packet that takes a decapsulation to
-// refuse.
-func (s *testServer) badForward(p testSubmission) *wire.Forward {
-	m := s.forward(p)
-	m.Packet[0]++
-	return m
-}
-
-func TestAnEntryGetsTwoFailedChecksForEachClient(t *testing.T) {
-	withServer(t, "one after another", func(s *testServer) {
-		checks := 0
-		s.unsealing = func() { checks++ }
-		for range 10 {
-			long := s.forward(newSubmission(2, 'a')) // and that takes no check at all
-			long.Attachment = append(long.Attachment, 0)
-			s.HandleForward(2, s.badForward(newSubmission(1, 'a')))
-			s.HandleForward(2, long)
-		}
-		if checks != 2 {
-			s.T.Errorf("it made %d checks", checks)
-		}
-	})
-	withServer(t, "at once", func(s *testServer) {
-		checks := 0
-		s.unsealing = func() {
-			checks++
-			if checks <= 2 {
-				s.HandleForward(2, s.badForward(newSubmission(1, 'a')))
-			}
-		}
-		s.HandleForward(2, s.badForward(newSubmission(1, 'a')))
-		if checks != 2 {
-			s.T.Errorf("it made %d checks", checks)
-		}
-	})
-}
-
-func TestAnEntryThatForgesIsNoLongerChecked(t *testing.T) {
+func TestABatchIsServedAgainOnlySlowly(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
-		const clients = 1010
-		var enrolments []federation.Enrolment
-		for client := uint32(3); client <= clients; client++ {
-			enrolments = append(enrolments, fed.Invite(client).Enrol(roundtest.ClientKey(client)))
-		}
-		s.log(ledger.Enrol{Enrolments: enrolments}, 2)
-		checks := map[int]int{}
-		m, forged := s.forward(newSubmission(1, 'a')), newSubmission(1, 'b').Header
-		for forged.Client = 2; forged.Client <= clients; forged.Client++ {
-			s.unsealing = func() { checks[2]++ }
-			s.HandleForward(2, &wire.Forward{Header: forged.Bytes(), Packet: m.Packet, Attachment: m.Attachment})
-			// Clients that sign truly and send junk cannot do the same to an honest entry.
-			s.unsealing = func() { checks[3]++ }
-			s.HandleForward(3,
-				&wire.Forward{Header: newSubmission(forged.Client, 'a').Header.Bytes(), Attachment: m.Attachment})
-		}
-		if checks[2] != 1000 || checks[3] != clients-1 {
-			s.T.Errorf("it checked %d forwards of the forger, and %d of the honest entry", checks[2], checks[3])
-		}
-	})
-}
-
-func TestTrapAHostileEntryCannotLockAClientOut(t *testing.T) {
-	withServer(t, "", func(s *testServer) {
-		honest := newSubmission(1, 'a')
-		for range 100 {
-			s.HandleForward(2, s.badForward(honest))
-			s.HandleForward(3, s.badForward(honest))
-		}
-		s.HandleForward(4, s.forward(honest))
-		if s.holding(honest) == nil {
-			s.T.Error("its part is not held, though it came through an honest entry")
-		}
-	})
-}
-
-// An entry cannot see inside the packets that it forwards.
-func TestTrapAHostileClientCannotLockAnEntryOut(t *testing.T) {
-	withServer(t, "", func(s *testServer) {
-		for range 100 {
-			s.HandleForward(2, s.badForward(newSubmission(2, 'a')))
-		}
-		honest, began := newSubmission(1, 'a'), time.Now()
-		s.HandleForward(2, s.forward(honest))
-		if s.holding(honest) == nil || time.Since(began) > 0 {
-			s.T.Error("the entry's next client is not held at once")
-		}
-	})
-}
-
-func TestALongForwardCountsAsSeveral(t *testing.T) {
-	withServer(t, "", func(s *testServer) {
-		m := s.forward(newSubmission(1, 'a'))
-		if s.ForwardCost(m) != 1 || s.ForwardCost(&wire.Forward{}) != 1 {
-			s.T.Error("an honest forward, or an empty one, does not count as one")
-		}
-		m.Attachment = make([]byte, 4*(len(m.Header)+len(m.Packet)+1))
-		if s.ForwardCost(m) < 4 {
-			s.T.Errorf("one five times as long counts as %d", s.ForwardCost(m))
-		}
-	})
-}
-
-func TestAPartIsServedAgainOnlySlowly(t *testing.T) {
-	withServer(t, "", func(s *testServer) {
-		p := newSubmission(1, 'a')
-		s.HandleForward(2, s.forward(p))
-		s.admit(p)
-		request, served := &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, 0
+		b := s.admit(newSubmission(1, 'a'))
+		request, served := &wire.WantBatches{Round: number, Hashes: slices.Repeat([][32]byte{b.Hash}, 250)}, 0
 		for began := time.Now(); time.Since(began) < time.Second && served < 10_000; {
 			served += len(s.request(request))
 		}
 		if served > 3000 {
-			s.T.Errorf("it served one part %d times in a second", served)
+			s.T.Errorf("it served one batch %d times in a second", served)
 		}
 		var other inbox
 		began := time.Now()
@@ -260,16 +155,34 @@ func TestTrueRoundsAreReadWithoutAPause(t *testing.T) {
 	})
 }
 
-// A round that has ended has given its attachments' memory to the next.
-func TestNoRepairIsServedOnceTheRoundHasEnded(t *testing.T) {
+func TestAServerThatLacksNothingAsksForNothing(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
-		p := newSubmission(1, 'a')
-		s.HandleForward(2, s.forward(p))
-		s.admit(p)
+		s.Do(func() {
+			s.replies = func(_ int, request wire.Message) []wire.Message { s.T.Errorf("it sent %T", request); return nil }
+		})
+		s.sleep(2 * time.Second)
+	})
+}
+
+// At 21 Mbit/s, a round of 500,000 full posts takes over four minutes.
+func TestARoundMayTakeAnyTimeToArrive(t *testing.T) {
+	withServerAfter(t, "", func(s *testServer) { s.latency = 5 * time.Minute }, func(s *testServer) {
+		first := &wire.Round{Bytes: s.bulletin.Add(s.withTerms(s.Ledger.Rounds()[0].Record())).Bytes()}
+		s.Do(func() { s.replies = func(int, wire.Message) []wire.Message { return []wire.Message{first} } })
+		s.log(ledger.Published{Round: 1}, five...)
+		if time.Sleep(2 * s.latency); s.archive.NextRound() != 1 {
+			s.T.Error("it has not taken the round")
+		}
+	})
+}
+
+func TestNoBatchIsServedOnceTheRoundHasEnded(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		b := s.admit(newSubmission(1, 'a'))
 		var served counter
 		for range 50 {
 			go s.HandleRequest(s.T.Context(), 2,
-				&wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, &served)
+				&wire.WantBatches{Round: number, Hashes: slices.Repeat([][32]byte{b.Hash}, 250)}, &served)
 		}
 		result := s.aborted()
 		s.archive.Append(s.bulletin.Sign(result))
@@ -278,7 +191,7 @@ func TestNoRepairIsServedOnceTheRoundHasEnded(t *testing.T) {
 		s.Recheck()
 		s.quiesce()
 		if s.round.Alive.Err() == nil || served.Load() > before {
-			s.T.Errorf("it served %d more parts", served.Load()-before)
+			s.T.Errorf("it served %d more batches", served.Load()-before)
 		}
 	})
 }

@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 // A round whose crowd has fallen sharply is not opened, whatever the cause. The rule reads only
 // earlier verdicts, so every server reaches the same answer, and any reader can check it.
-// See "A fallen crowd" in docs/protocol.md.
+// See "A fallen crowd" in docs/protocol/round.md.
 
 const (
 	// crowdMemory is how many counted rounds the usual crowd is taken from.
@@ -38,8 +38,8 @@ func counted(r record.Summary, minCrowd int) bool {
 }
 
 // leastCrowd returns the fewest clients for which the rule lets a round be opened, given the rounds
-// before it, oldest first.
-func leastCrowd(before []record.Summary, minCrowd int) int {
+// before it, oldest first. Once mayFall of them have fallen, only a fall by half counts.
+func leastCrowd(before []record.Summary, minCrowd, mayFall int) int {
 	var crowds []int
 	fallen, convictedSince := 0, 0
 	for i, r := range slices.Backward(before) {
@@ -56,14 +56,19 @@ func leastCrowd(before []record.Summary, minCrowd int) int {
 	}
 	slices.Sort(crowds)
 	usual := crowds[max(len(crowds)-usualRounds, 0)]
+	if fallen >= mayFall {
+		return usual - max(usual/2, leastFall)
+	}
 	return usual - max(usual/4, leastFall)
 }
 
 // crowd returns how many clients the round has admitted.
 func (r *Round) crowd() (clients int) {
-	for _, m := range slices.Concat(r.Buckets...) {
-		if _, contributor := receipt.ContributorOf(m.Client); !contributor {
-			clients++
+	for _, bucket := range r.Buckets {
+		for _, m := range bucket {
+			if _, contributor := submission.ContributorOf(m.Client); !contributor {
+				clients++
+			}
 		}
 	}
 	return clients
@@ -88,11 +93,12 @@ func (r *Round) crowdHasFallen(ctx context.Context) (bool, error) {
 		}
 	}
 	slices.Reverse(before)
-	if crowd >= leastCrowd(before, minCrowd) {
+	mayFall := int(r.Federation.WithinAnHour(maxFallen))
+	if crowd >= leastCrowd(before, minCrowd, mayFall) {
 		return false, nil
 	}
 	previous, err := r.awaitSummary(ctx, r.Number-1)
-	return crowd < leastCrowd(append(before, previous), minCrowd), err
+	return crowd < leastCrowd(append(before, previous), minCrowd, mayFall), err
 }
 
 // awaitSummary returns the outcome and the crowd of a round, from the ledger or else the archive.

@@ -34,7 +34,7 @@ func TestTheLeastCrowd(t *testing.T) {
 		"two rounds that it has ended": {after(rounds(record.TooFew, 500, 500)), 750},
 		"three, with others between":   {after(rounds(record.TooFew, 500, 500), usual, rounds(record.TooFew, 500), usual), 0},
 	} {
-		if got := leastCrowd(c.before, 10); got != c.want {
+		if got := leastCrowd(c.before, 10, maxFallen); got != c.want {
 			t.Errorf("%s: it is %d, want %d", name, got, c.want)
 		}
 	}
@@ -46,7 +46,7 @@ func TestOneThinRoundInFiveDoesNotExcuseTheNext(t *testing.T) {
 	for _, crowd := range []int{120, 93, 72, 54, 36, 120, 120, 120, 120} {
 		before = append(before, record.Summary{Outcome: record.Published, Participants: crowd})
 	}
-	if least := leastCrowd(before, 20); least <= 36 {
+	if least := leastCrowd(before, 20, maxFallen); least <= 36 {
 		t.Errorf("after four rounds of 120 and no abort, a round of %d is opened", least)
 	}
 }
@@ -56,7 +56,7 @@ func published(crowds []int) (opened []int) {
 	before := slices.Repeat([]record.Summary{{Outcome: record.Published, Participants: 1000}}, 30)
 	for _, crowd := range crowds {
 		outcome := record.TooFew
-		if crowd >= leastCrowd(before, 10) {
+		if crowd >= leastCrowd(before, 10, maxFallen) {
 			outcome, opened = record.Published, append(opened, crowd)
 		}
 		before = append(before, record.Summary{Outcome: outcome, Participants: crowd})
@@ -86,5 +86,16 @@ func TestMembersWhoComeAndGoAbortThreeRoundsIn21(t *testing.T) {
 		if got := published(crowds); len(got) < 180 {
 			t.Errorf("they stay for %d rounds, and %d of 210 are opened", stay, len(got))
 		}
+	}
+}
+
+// A weekend may use up the one abort that rounds of a day allow. The network must not then be free to thin the crowd.
+func TestTrapAfterALongRoundHasFallenHalfTheCrowdIsStillNeeded(t *testing.T) {
+	before := slices.Repeat([]record.Summary{{Outcome: record.Published, Participants: 1000}}, 10)
+	for _, want := range []int{750, 500, 500, 0} {
+		if got := leastCrowd(before, 10, 1); got != want {
+			t.Errorf("after %d aborts it takes %d clients, want %d", len(before)-10, got, want)
+		}
+		before = append(before, record.Summary{Outcome: record.TooFew, Participants: 400})
 	}
 }

@@ -1,154 +1,241 @@
 package round
 
 import (
+	"crypto/ed25519"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/batch"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/round/task"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
-	"github.com/lanternwall/lanternwall/record"
 )
 
-// replyToOffer decides the reply to an authentic header.
-func (r *Round) replyToOffer(
-	header *submission.Header, hash [32]byte, standing federation.Standing, again bool,
-) wire.Reply {
-	p, admitted := r.admitted[header.Client]
-	switch accept := r.table.AcceptUpload(again); {
-	case accept == wire.Early:
-		return accept
-	case admitted && p.submissionID().Header == hash:
-		return wire.Admitted
-	case r.closed():
-		return wire.Closed
-	case admitted || standing != federation.Enrolled || r.uploads[header.Client] >= wire.MaxUploads ||
-		r.forwarded[header.Client] || len(header.Claim) != r.layout.Claim:
-		return wire.Refused
-	case accept != wire.Send:
-		return accept
+const (
+	// packInterval is how long uploads gather into a batch that is not full.
+	packInterval = 2 * Tick
+	// maxBacklog bounds an entry's unlogged rosters, in bytes for each unit of [ledger.Ledger.Scale].
+	// At the deadline each peer submits them too.
+	maxBacklog = 512 << 10
+	// leastRosterCost is what the log charges for a statement, however short.
+	leastRosterCost = 8 << 10
+	// maxSmallRosters is how many rosters may be unlogged before the entry waits for full batches.
+	maxSmallRosters = 8
+)
+
+// An entry takes clients' uploads to one round, packs them into batches, and submits the rosters.
+// It uses no roots and no sealing key. See "The entry" in docs/protocol/round.md.
+type entry struct {
+	r        *Round
+	taken    map[uint32]bool // by client
+	unpacked []*submission.Submission
+	dealings int // among those
+	unlogged []signedStatement
+	scale    int // the ledger's as the round began, so no more than any peer's at the deadline
+	packing  task.Semaphore
+	changed  task.Signal           // there may be something to pack
+	askedBy  [federation.Size]bool // the peers that have asked for the unlogged rosters
+
+	named, allowed int  // as in [ledger.Ledger.Allowance], but with all that the entry has queued
+	heldBack       bool // it has been out of allowance in this round
+}
+
+func newEntry(r *Round) *entry {
+	e := &entry{r: r, scale: r.ledgerScale(), taken: map[uint32]bool{}, packing: task.Semaphore{Free: 1}}
+	r.Log.View(func(l *ledger.Ledger) { e.named, e.allowed = l.Allowance(r.Number, r.Self) })
+	return e
+}
+
+// greet returns a client's number, and Send if the round wants a claim of it. If the client is
+// admitted already, its receipts follow.
+func (e *entry) greet(c *Client) (client uint32, reply wire.Reply) {
+	r := e.r
+	r.Log.View(func(l *ledger.Ledger) {
+		var standing federation.Standing
+		switch client, standing = l.Lookup(c.Key); {
+		case standing != federation.Enrolled:
+			reply = wire.Refused
+		case l.Wants(r.Number, client):
+			reply = wire.Send
+		case r.Number < l.NextToClose() && !r.receipts.isAdmitted(client):
+			reply = wire.Closed
+		default:
+			reply = wire.Admitted
+		}
+	})
+	if reply == wire.Admitted || reply == wire.Send && e.taken[client] {
+		r.receipts.sendTo(client, c)
 	}
-	r.uploads[header.Client]++
+	return client, reply
+}
+
+// offer decides the reply to an Offer.
+func (e *entry) offer(c *Client, again bool) wire.Reply {
+	client, reply := e.greet(c)
+	if reply != wire.Send {
+		return reply
+	}
+	if e.r.layout.Bodies == nil && e.taken[client] {
+		return wire.Admitted // or it will be: the client only asks whether its upload has come
+	}
+	if e.r.layout.Bodies == nil || e.taken[client] {
+		return wire.Refused
+	}
+	return e.r.layout.Bodies.Offer(client, again)
+}
+
+// take queues a client's first upload for packing. It returns Send if the entry has an upload of the client now.
+func (e *entry) take(c *Client, m *wire.Upload, body []byte) wire.Reply {
+	r := e.r
+	client, reply := e.greet(c)
+	switch {
+	case reply != wire.Send || e.taken[client]:
+		return reply
+	case len(m.Claim) != r.layout.Claim || len(body) != r.layout.Body:
+		return wire.Refused
+	}
+	sub, reply := e.complete(c.Key, client, m)
+	switch {
+	case reply != wire.Send || e.taken[client]: // on another connection, meanwhile
+		return reply
+	case e.isFull():
+		r.turnedAwayAt = r.Now()
+		return wire.Stalled
+	}
+	e.taken[client] = true
+	if r.layout.Bodies != nil && r.layout.Bodies.Take(sub.Header, body) != nil {
+		return wire.Refused
+	}
+	r.receipts.sendTo(client, c)
+	e.queue(sub)
 	return wire.Send
 }
 
-// forward sends each peer its part of a submission, and holds this server's. It does so once for
-// each client, because peers read an entry's forwards at a rate that all its clients share.
-func (r *Round) forward(sub *submission.Submission) error {
-	var attachmentFor func(server int) []byte
-	var header []byte
-	m, received := receipt.SubmissionID{Client: sub.Header.Client}, r.Now()
-	if err := r.tryUnlocked(func() (err error) {
-		header, m.Header = sub.Header.Bytes(), sub.Header.Hash()
-		attachmentFor, err = r.table.Split(sub.Body)
-		return err
-	}); err != nil {
-		return err
-	}
-	if r.forwarded[m.Client] {
-		return nil // the client uploaded on several connections at once
-	}
-	r.forwarded[m.Client] = m.Client != receipt.Contributor(r.Self)
-	for _, to := range r.Others {
-		queued := r.Peers.Push(to, func(conn wire.Sender) error {
-			var send bool
-			r.Locked(func() { r.table.WaitToForward(); send = r.peerNeeds(to, m) })
-			if !send {
-				return nil
+// complete fills in what an upload leaves out, and checks its dealing. The reply is Send if all is well.
+func (e *entry) complete(key ed25519.PublicKey, client uint32, m *wire.Upload) (sub *submission.Submission, reply wire.Reply) {
+	r := e.r
+	if m.Deal != nil {
+		r.Unlocked(func() {
+			sub = m.Submission(r.format.Federation, client, r.format.Life, [32]byte{})
+			if !key.Equal(ed25519.PublicKey(sub.Dealing.Key[:])) || !sub.Dealing.Verify() {
+				reply = wire.Refused
 			}
-			part := &wire.Forward{Header: header, Packet: sub.Packets[to-1], Attachment: attachmentFor(to)}
-			defer wire.Recycle(part.Attachment)
-			r.Locked(func() {
-				part.Delay = uint32((r.Since(received) + r.Peers.RoundTrip(to)).Milliseconds())
-				send = r.table.WaitToSend(to, part.Attachment)
-			})
-			if !send {
-				return nil
-			}
-			return conn.Send(part)
 		})
-		if !queued {
-			r.Monitor.Count(Dropped)
-		}
+		return sub, reply
 	}
-	if r.wants(m) {
-		var attachment []byte
-		r.Unlocked(func() { attachment = attachmentFor(r.Self) })
-		if r.hold(sub.Header, m.Header, sub.Packets[r.Self-1], attachment) != nil {
-			r.Monitor.Count(Rejected)
+	var standing ledger.Dealing
+	r.Log.View(func(l *ledger.Ledger) { standing, _ = l.StandingDealing(client, r.Number) })
+	if submission.NameOf(standing.Hash) != m.Dealing || !r.Roots.Has(standing.Hash, r.Number) {
+		return nil, wire.Undealt
+	}
+	return m.Submission(r.format.Federation, client, r.format.Life, standing.Hash), wire.Send
+}
+
+func (e *entry) queue(sub *submission.Submission) {
+	e.unpacked = append(e.unpacked, sub)
+	if sub.Dealing != nil {
+		e.dealings++
+	}
+	e.raiseNamed(e.named + batch.Weight(sub.Dealing == nil))
+	if len(e.unpacked) == 1 || len(e.unpacked) == batch.MaxItems {
+		e.changed.Broadcast()
+	}
+}
+
+func (r *Round) ledgerScale() (scale int) {
+	r.Log.View(func(l *ledger.Ledger) { scale = l.Scale() })
+	return scale
+}
+
+func rosterCost(signed []byte) int { return max(len(signed), leastRosterCost) }
+
+// isOutOfAllowance reports whether the ledger could refuse a roster if the entry took one more upload.
+func (e *entry) isOutOfAllowance() bool { return e.named+batch.Weight(false) >= e.allowed }
+
+func (e *entry) raiseNamed(weight int) {
+	e.named = max(e.named, weight)
+	e.heldBack = e.heldBack || e.isOutOfAllowance()
+}
+
+// isFull reports whether one more upload could take the unlogged rosters past maxBacklog, or use up the allowance.
+func (e *entry) isFull() bool {
+	items := len(e.unpacked) + 1
+	backlog := batch.RosterSize(items, e.dealings+1) + (items/batch.MaxItems+1)*leastRosterCost
+	for _, roster := range e.unlogged {
+		backlog += rosterCost(roster.bytes)
+	}
+	return backlog > e.scale*maxBacklog || e.isOutOfAllowance()
+}
+
+// update forgets the rosters that a block has logged.
+func (e *entry) update() {
+	e.unlogged = e.r.withoutLogged(e.unlogged)
+	e.r.Log.View(func(l *ledger.Ledger) {
+		// Rosters from before a restart can use up the allowance unseen. If the old one still suffices, none has been refused.
+		named, allowed := l.Allowance(e.r.Number, e.r.Self)
+		e.raiseNamed(named)
+		e.allowed = allowed
+	})
+	e.changed.Broadcast()
+}
+
+// run packs batches until the round closes.
+func (e *entry) run() {
+	r := e.r
+	hasFullBatch := func() bool { return len(e.unpacked) >= batch.MaxItems }
+	for r.Until(r.Open, &e.changed, func() bool {
+		return hasFullBatch() || len(e.unpacked) > 0 && len(e.unlogged) < maxSmallRosters
+	}) == nil {
+		gathering, cancel := r.Timeout(r.Open, packInterval)
+		e.pack(1)
+		r.Until(gathering, &e.changed, hasFullBatch)
+		cancel()
+	}
+}
+
+// packAll packs every upload that has been taken so far.
+func (e *entry) packAll() { e.pack(len(e.unpacked)/batch.MaxItems + 1) }
+
+// pack makes up to so many batches, and submits their rosters.
+func (e *entry) pack(batches int) {
+	r := e.r
+	if !r.Acquire(r.Open, &e.packing) {
+		return
+	}
+	defer e.packing.Release()
+	for ; batches > 0 && len(e.unpacked) > 0; batches-- {
+		subs := e.unpacked[:min(len(e.unpacked), batch.MaxItems)]
+		var b *batch.Batch
+		var packets [federation.Size][]byte
+		var roster signedStatement
+		r.Unlocked(func() {
+			b = r.format.Pack(r.Self, subs)
+			for i := range packets {
+				packets[i] = batch.PacketsFor(subs, i+1)
+			}
+			roster = r.sign(ledger.Roster{Roster: *b.Roster()})
+		})
+		e.unpacked, e.dealings = slices.Delete(e.unpacked, 0, len(subs)), e.dealings-b.Dealings()
+		e.unlogged = append(e.unlogged, roster)
+		r.batches.add(b).packets = packets
+		r.Unlocked(func() { r.Log.Submit(roster.bytes) })
+	}
+}
+
+// serveUnlogged sends a peer the rosters of all that the entry has taken, and that the ledger does not have.
+func (e *entry) serveUnlogged(to int, conn wire.Sender) error {
+	r, again := e.r, e.askedBy[to-1]
+	if e.askedBy[to-1] = true; !again {
+		e.packAll()
+	}
+	for _, roster := range slices.Clone(e.unlogged) {
+		if again && !r.WaitToResend(r.Open, to, len(roster.bytes)) {
+			return nil
+		}
+		if err := r.Send(conn, &wire.Data{Bytes: roster.bytes}); err != nil {
+			return err
 		}
 	}
 	return nil
-}
-
-// peerNeeds reports whether a peer has a use for a submission: the submission is or can be in the
-// audit, and no other entry's copy has reached the peer first.
-func (r *Round) peerNeeds(to int, m receipt.SubmissionID) bool {
-	if header, ok := r.peerStates[to-1].holds[m.Client]; ok && header == m.Header {
-		return false
-	}
-	_, admitted := r.admitted[m.Client]
-	return r.Undecided.Err() == nil && (admitted || !r.closed() || len(r.buckets) < len(r.Buckets))
-}
-
-// recordHoldings records the submissions that a peer has announced, so that they are not forwarded
-// to that peer.
-func (r *Round) recordHoldings(from int, e ledger.Holdings) {
-	if from == r.Self {
-		return
-	}
-	peer, enrolled := &r.peerStates[from-1], r.enrolledClients()
-	if peer.holds == nil {
-		peer.holds = map[uint32][32]byte{}
-	}
-	for _, m := range e.Submissions {
-		if int64(m.Client) <= int64(enrolled) { // or a liar could make the map grow without end
-			peer.holds[m.Client] = m.Header
-		}
-	}
-}
-
-// contribute gets this server's own seeds admitted, if the table wants contributions. The seeds are
-// on disk before they leave, so that a restart does not make a second header.
-func (r *Round) contribute() {
-	if !r.layout.Contributions || r.closed() {
-		return
-	}
-	const file = "contribution"
-	me := receipt.Contributor(r.Self)
-	sub := parseContribution(r.read(file))
-	if sub == nil {
-		sender := submission.Sender{Federation: r.federationID, Key: r.Key.Identity}
-		r.Unlocked(func() { // Build fails only for a key of the wrong size
-			sub, _ = sender.Build(r.Number, me, zeroClaim(r.layout.Claim), r.Terms.SealingKeys, nil)
-		})
-		sender.Dealer.Erase()
-		if r.Write(file, append(slices.Concat(sub.Packets[:]...), sub.Header.Bytes()...)) != nil {
-			return
-		}
-	}
-	for !r.closed() && !r.IsAdmitted(me) {
-		r.forward(sub)
-		if !r.Sleep(r.Undecided, r.Federation.Period/8) {
-			return
-		}
-	}
-}
-
-// A zeroClaim is a [submission.Encoder] whose claim is so many zeros.
-type zeroClaim int
-
-func (n zeroClaim) Sizes() (claim, body int)                   { return int(n), 0 }
-func (n zeroClaim) MaxNonce() uint64                           { return 0 }
-func (n zeroClaim) Fill(d *submission.Draft, _ *record.Padded) { d.Header.Claim = make([]byte, n) }
-
-func parseContribution(b []byte) *submission.Submission {
-	const packets = submission.Servers * submission.PacketSize
-	header, err := submission.ParseHeader(b[min(packets, len(b)):])
-	if err != nil {
-		return nil
-	}
-	sealed := slices.Collect(slices.Chunk(b[:packets], submission.PacketSize))
-	return &submission.Submission{Header: header, Packets: [submission.Servers][]byte(sealed)}
 }

@@ -3,16 +3,37 @@ package round
 import (
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
 )
 
 // Backdate makes it seem that the server has been well for so much longer.
 func (mgr *Manager) Backdate(d time.Duration) {
-	mgr.h.Locked(func() { mgr.h.healthySince = mgr.h.healthySince.Add(-d) })
+	mgr.h.Locked(func() { mgr.h.healthy.since = mgr.h.healthy.since.Add(-d) })
 }
 
-// Stop ends the round's work, as a shutdown does.
-func (r *Round) Stop() { r.cancelAlive() }
+// Queue has the entry take a submission unchecked, and reports whether it had room.
+func (r *Round) Queue(sub *submission.Submission) (taken bool) {
+	r.Locked(func() {
+		if taken = !r.entry.isFull(); taken {
+			r.entry.queue(sub)
+		}
+	})
+	return taken
+}
 
-// AdmitBefore makes it seem that the round before admitted just that submission.
-func (r *Round) AdmitBefore(m receipt.SubmissionID) { r.bucketsBefore = [][]receipt.SubmissionID{{m}} }
+var ShowsQueue = showsQueue
+
+// AgeHeldUp makes it seem that the members were held up so much earlier.
+func (mgr *Manager) AgeHeldUp(d time.Duration) {
+	mgr.h.Locked(func() {
+		for member, at := range mgr.h.heldUpAt {
+			mgr.h.heldUpAt[member] = at.Add(-d)
+		}
+	})
+}
+
+// HasHadTrouble reports whether anything but an outage has begun a time in which a queue of strangers counts.
+func (mgr *Manager) HasHadTrouble() (had bool) {
+	mgr.h.Locked(func() { had = !mgr.h.troubleAt.IsZero() })
+	return had
+}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/round/task"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -74,7 +73,11 @@ func (r *Round) audit() error {
 		return err
 	}
 	r.MarkStage("audit")
-	r.Submit(ledger.VerdictVote{Round: r.Number, Verdict: verdict})
+	vote, pieces := ledger.NewVote(r.Number, verdict)
+	for _, piece := range pieces {
+		r.Submit(piece)
+	}
+	r.Submit(vote)
 	return nil
 }
 
@@ -85,43 +88,13 @@ func (r *Round) loadSum(ctx context.Context, v record.Verdict) error {
 		return nil
 	}
 	r.sum = nil
-	r.sum = r.fetch(ctx, sumFile, &wire.WantSum{Round: r.Number}, r.layout.Sum, LieSum, func(b []byte) bool {
+	r.sum = r.Fetch(ctx, sumFile, &wire.WantSum{Round: r.Number}, r.layout.Sum, LieSum, func(b []byte) bool {
 		return r.table.Adopt(v, b)
 	})
 	if r.sum == nil {
 		return ctx.Err()
 	}
 	return r.Write(sumFile, r.sum)
-}
-
-// fetch returns bytes that the ledger names by hash, and that check accepts. It takes the bytes
-// from a file, or else from a peer. It returns nil if ctx ends first.
-func (r *Round) fetch(
-	ctx context.Context, file string, request wire.Message, limit int, lie Lie, check func([]byte) bool,
-) []byte {
-	if saved := r.read(file); saved != nil {
-		if check(saved) {
-			return saved
-		}
-		r.Monitor.Damaged(r.Number, "the saved "+file+" is not the one that the ledger names")
-	}
-	requestCtx, stop := context.WithCancel(ctx)
-	defer stop()
-	var requests task.Group
-	var found []byte
-	r.RetryEachPeer(requestCtx, &requests, 2*Tick, func(from int) bool {
-		Call(requestCtx, r.Host, from, request, wire.MaxControlMessage+limit, func(m *wire.Data) error {
-			if !check(m.Bytes) {
-				return r.ReportLie(from, lie, r.Number)
-			}
-			found = m.Bytes
-			stop()
-			return nil
-		})
-		return false
-	})
-	r.Join(&requests)
-	return found
 }
 
 // serveSum gives a peer the sum that a decided verdict names.

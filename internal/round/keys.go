@@ -8,9 +8,6 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// KeyRotationRounds is how many rounds a sealing key is the newest for.
-const KeyRotationRounds = 10
-
 // A Keyring has a server's sealing keys on disk. Its methods are called without the lock. A method
 // that fails tries again until ctx ends.
 type Keyring interface {
@@ -20,12 +17,11 @@ type Keyring interface {
 	Erase(ctx context.Context, newest uint64, inUse [][]byte) error
 }
 
-// keyEpoch returns a round's key epoch. Keys are replaced once an epoch. The epochs are the same
-// for every server, because any new key makes each client deal all its roots again.
-func keyEpoch(round uint64) uint64 { return round / KeyRotationRounds }
+// keyEpoch returns a round's key epoch. Keys are replaced once an epoch.
+func (h *Host) keyEpoch(round uint64) uint64 { return round / ledger.KeyRounds(h.Federation) }
 
 // RotateKeys keeps a usable, young sealing key in the log, and erases each old key as soon as no
-// unpublished round names it. It returns when ctx ends. See "Sealing keys" in docs/protocol.md.
+// unpublished round names it. It returns when ctx ends. See "Sealing keys" in docs/protocol/round.md.
 func (mgr *Manager) RotateKeys(ctx context.Context, keys Keyring) {
 	mgr.h.Locked(func() { mgr.h.rotateKeys(ctx, keys) })
 }
@@ -41,6 +37,7 @@ func (h *Host) rotateKeys(ctx context.Context, keys Keyring) {
 		k := h.ownKeys()
 		next := attempt{k.serial + 1, k.round}
 		if lost := h.Secret(k.newest) == nil; (k.expired || lost) && submitted != next {
+			h.lostKey = h.lostKey || lost && k.serial > 0
 			var key []byte
 			h.Unlocked(func() { key, _ = keys.Public(ctx, next.serial) })
 			if key != nil {
@@ -75,14 +72,17 @@ func (h *Host) ownKeys() (k ownKeys) {
 		}
 		k.round = view.Number
 	}
+	if m := h.newKeys.Load()[h.Self-1]; m != nil && m.Round >= h.Archive.NextRound() {
+		k.inUse = append(k.inUse, m.Key[:])
+	}
 	// The round before the newest is the oldest that is not final.
-	k.expired = k.round > 0 && keyEpoch(k.round-1) > keyEpoch(since)
+	k.expired = k.round > 0 && h.keyEpoch(k.round-1) > h.keyEpoch(since)
 	return k
 }
 
-// canUnseal reports whether this server has the sealing key that a round's terms name for it.
-func (h *Host) canUnseal(terms record.Terms) bool {
-	return h.Secret(terms.SealingKeys[h.Self-1]) != nil
+// canUnseal reports whether this server has a key to which clients seal in a round.
+func (h *Host) canUnseal(round uint64, terms record.Terms) bool {
+	return len(h.secrets(round, terms)) > 0
 }
 
 // LacksKey reports whether the server could not open the submissions to an open round, or to the
@@ -91,7 +91,7 @@ func (mgr *Manager) LacksKey() (lacks bool) {
 	h := mgr.h
 	h.Locked(func() {
 		lacks = h.Secret(h.ownKeys().newest) == nil || slices.ContainsFunc(h.ledgerRounds(), func(view ledger.View) bool {
-			return view.Closed.IsZero() && !view.InNextEra() && !h.canUnseal(view.Terms)
+			return view.Closed.IsZero() && !view.InNextEra() && !h.canUnseal(view.Number, view.Terms)
 		})
 	})
 	return lacks

@@ -2,14 +2,13 @@ package round
 
 import (
 	"context"
-	"crypto/ed25519"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round/task"
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -44,7 +43,14 @@ func (mgr *Manager) Run(ctx context.Context) { mgr.h.Locked(func() { mgr.run(ctx
 
 func (mgr *Manager) run(ctx context.Context) {
 	h := mgr.h
+	if h.loadRoots(ctx) != nil {
+		return
+	}
 	var tasks task.Group
+	h.Start(&tasks, func() { h.keepRoots(ctx) })
+	if h.Federation.Long() {
+		h.Start(&tasks, func() { h.reportAble(ctx) })
+	}
 	h.RetryEachPeer(ctx, &tasks, 5*Tick, func(from int) bool { return h.catchUp(ctx, from) })
 	var erasedFloor, erasedNext, reported uint64
 	h.Until(ctx, &h.hostChanged, func() bool {
@@ -107,18 +113,15 @@ func (mgr *Manager) endRoundsBefore(floor uint64) {
 // effect. The rounds remember who said what, which the ledger does not keep.
 func (mgr *Manager) BlockApplied(statements []ledger.Signed) {
 	mgr.h.Locked(func() {
-		mgr.h.lastBlock = mgr.h.Now()
+		now := mgr.h.Now()
+		if mgr.h.blocks >= receiptBlocks && mgr.h.isSlow() {
+			mgr.h.slowAt = now
+		}
+		mgr.h.lastBlock, mgr.h.inTouchAt, mgr.h.blockTimes[mgr.h.blocks%receiptBlocks] = now, now, now
 		mgr.h.blocks++
 		for _, statement := range statements {
-			switch e := statement.Statement.(type) {
-			case ledger.VerdictVote:
-				if r := mgr.round(e.Round); r != nil {
-					r.peerStates[statement.From-1].vote = &e.Verdict
-				}
-			case ledger.Holdings:
-				if r := mgr.round(e.Round); r != nil {
-					r.recordHoldings(statement.From, e)
-				}
+			if e, ok := statement.Statement.(ledger.VerdictVote); ok && mgr.round(e.Round) != nil {
+				mgr.round(e.Round).peerStates[statement.From-1].vote = new(e.Ballot(mgr.h.Federation))
 			}
 		}
 		mgr.h.hostChanged.Broadcast()
@@ -134,17 +137,45 @@ func (mgr *Manager) Recheck() { mgr.h.Locked(mgr.h.hostChanged.Broadcast) }
 // Health reports whether the archive is behind the ledger, and whether the log has
 // stalled. In either case the server should take no uploads.
 func (mgr *Manager) Health() (behind, stalled bool) {
-	mgr.h.Locked(func() { behind, stalled = mgr.h.archiveBehind(), mgr.h.LogStalled() })
+	mgr.h.Locked(func() { behind, stalled = mgr.h.archiveBehind(), mgr.h.Since(mgr.h.inTouchAt) > mgr.h.stallAfter() })
 	return behind, stalled
+}
+
+// NoteInTouch says that four peers who take part in the log have been heard since t. A log that
+// is silent meanwhile is only slow, for a period at most: the server takes uploads, and they are
+// admitted later. A whole table's body is asked for only while the log runs.
+func (mgr *Manager) NoteInTouch(t time.Time) {
+	h := mgr.h
+	h.Locked(func() {
+		if h.Federation.Tables == federation.Factored && t.After(h.inTouchAt) && t.Sub(h.lastBlock) < h.Federation.Pace() {
+			h.inTouchAt = t
+			h.updateHealth(true)
+		}
+	})
 }
 
 // SetDeclining says whether the server is turning uploads away, for whatever reason.
 func (mgr *Manager) SetDeclining(declining bool) {
-	mgr.h.Locked(func() { mgr.h.declining = declining })
+	mgr.h.Locked(func() { mgr.h.setTurningAway(&mgr.h.declining, declining) })
+}
+
+// SetFrontsDown says whether so many of the server's fronts are dead or full that clients cannot count on getting in.
+func (mgr *Manager) SetFrontsDown(down bool) {
+	mgr.h.Locked(func() { mgr.h.setTurningAway(&mgr.h.frontsDown, down) })
+}
+
+func (h *Host) setTurningAway(reason *bool, holds bool) {
+	if *reason {
+		h.turnedAwayAt = h.Now()
+	}
+	*reason = holds
 }
 
 // NoteLateHandshake says that a caller with no other connection has had to wait long for its handshake.
 func (mgr *Manager) NoteLateHandshake() { mgr.h.Locked(func() { mgr.h.lateHandshakeAt = mgr.h.Now() }) }
+
+// NoteLateSpare says the same of a caller who has another connection.
+func (mgr *Manager) NoteLateSpare() { mgr.h.Locked(func() { mgr.h.lateSpareAt = mgr.h.Now() }) }
 
 // ReachedTip says that the ledger has, for the first time since the start, all that the other
 // servers' ledgers have. Work on a round can begin sooner, on an old disk's ledger. The server may
@@ -153,20 +184,22 @@ func (mgr *Manager) ReachedTip() {
 	mgr.h.Locked(func() {
 		for _, view := range mgr.h.ledgerRounds() {
 			if r := mgr.round(view.Number); r != nil {
-				r.bucketsAtStart, r.closedAtStart = len(view.Buckets), !view.Closed.IsZero()
+				r.noteStart(view)
 			}
 		}
 	})
 }
 
 // Repairing reports whether the server is still making up for what happened to an
-// unpublished round before it caught up. The server can take uploads meanwhile.
+// unpublished round before it caught up, or lacks roots that a peer may have.
+// The server can take uploads meanwhile.
 func (mgr *Manager) Repairing() (repairing bool) {
 	mgr.h.Locked(func() {
 		floor := mgr.h.firstUnpublished()
-		repairing = slices.ContainsFunc(mgr.h.ledgerRounds(), func(view ledger.View) bool {
+		repairing = mgr.h.repairs.lacking || mgr.h.hasJustReplacedKey() || slices.ContainsFunc(mgr.h.ledgerRounds(), func(view ledger.View) bool {
 			r := mgr.round(view.Number)
-			return view.Number >= floor && len(view.Buckets) > 0 && (r == nil || r.repairing())
+			hasItems := len(view.Buckets) > 0 || len(view.Batches) > 0 && mgr.h.Federation.Long()
+			return view.Number >= floor && hasItems && (r == nil || r.repairing())
 		})
 	})
 	return repairing
@@ -190,83 +223,6 @@ func (mgr *Manager) HasTexts(number uint64) (has bool) {
 	return has
 }
 
-// CheckOffer decides the reply to a client, known by its key, that offers a header. After
-// Send, the client uploads a body of the size returned, and its packets.
-// See "Submitting" in docs/protocol.md.
-func (mgr *Manager) CheckOffer(
-	key ed25519.PublicKey, header *submission.Header, again bool,
-) (reply wire.Reply, body int) {
-	var client ledger.Client
-	mgr.h.Log.View(func(l *ledger.Ledger) { client, _ = l.Client(header.Client) })
-	if !key.Equal(client.Key) || !mgr.h.isSigned(header, key) {
-		return wire.Refused, 0
-	}
-	hash := header.Hash()
-	mgr.h.Locked(func() {
-		switch r := mgr.round(header.Round); {
-		case r != nil:
-			reply, body = r.replyToOffer(header, hash, client.Standing, again), r.layout.Body
-		case header.Round < mgr.h.firstUnpublished():
-			reply = wire.Closed
-		default:
-			reply = wire.Early
-		}
-	})
-	return reply, body
-}
-
-// Upload takes a submission whose header was answered with Send. The body is no
-// longer the caller's.
-func (mgr *Manager) Upload(sub *submission.Submission) (err error) {
-	mgr.h.Locked(func() {
-		if r := mgr.round(sub.Header.Round); r != nil {
-			err = r.forward(sub)
-		}
-	})
-	return err
-}
-
-// SendReceipt sends a client its receipt, as soon as there is one.
-func (mgr *Manager) SendReceipt(header *submission.Header, to wire.Sender) {
-	mgr.h.Locked(func() {
-		if r := mgr.round(header.Round); r != nil {
-			r.receiptConns[header.Client] = to
-			r.sendReceipt(header.Client)
-		}
-	})
-}
-
-// ForwardCost returns how many honest forwards have as many bytes as m. The cost is at least one.
-func (mgr *Manager) ForwardCost(m *wire.Forward) (cost int) {
-	honest := 0
-	mgr.h.Locked(func() {
-		for _, r := range mgr.rounds {
-			honest = max(honest, submission.BaseHeaderSize+r.layout.Claim+submission.PacketSize+r.layout.Attachment)
-		}
-	})
-	if honest == 0 {
-		return 1 // no round is running, so no size is wrong
-	}
-	return max(1, (len(m.Header)+len(m.Packet)+len(m.Attachment))/honest)
-}
-
-// HandleForward takes a part that an entry forwarded. A failure blames nobody: the entry
-// cannot see inside a packet, and the client cannot stop a hostile entry.
-func (mgr *Manager) HandleForward(from int, m *wire.Forward) {
-	header, err := submission.ParseHeader(m.Header)
-	if err == nil {
-		hash := header.Hash()
-		mgr.h.Locked(func() {
-			if r := mgr.round(header.Round); r != nil {
-				err = r.handleForward(from, header, hash, m)
-			}
-		})
-	}
-	if err != nil {
-		mgr.h.Locked(func() { mgr.h.Monitor.Count(Rejected) })
-	}
-}
-
 // HandleRequest sends the replies to a peer's request. This is all that a peer can ask of the
 // rounds.
 func (mgr *Manager) HandleRequest(ctx context.Context, from int, request wire.Message, conn Replier) (err error) {
@@ -275,6 +231,7 @@ func (mgr *Manager) HandleRequest(ctx context.Context, from int, request wire.Me
 }
 
 func (mgr *Manager) handleRequest(ctx context.Context, from int, request wire.Message, conn Replier) error {
+	byTable := func(r *Round) error { return r.table.Serve(ctx, from, request, conn) }
 	switch m := request.(type) {
 	case *wire.Subscribe:
 		if r := mgr.awaitRound(ctx, m.Round); r != nil {
@@ -292,21 +249,26 @@ func (mgr *Manager) handleRequest(ctx context.Context, from int, request wire.Me
 		return mgr.h.serveRounds(conn, m.Round, 1)
 	case *wire.WantRounds:
 		return mgr.h.serveRounds(conn, m.From, roundsPerCall)
-	case *wire.WantHeld:
-		if len(m.Clients) > repairBatch(m.Attachments) {
-			return nil
-		}
-		return mgr.serve(m.Round, conn, func(r *Round) error { return r.serveRepair(from, m, conn) })
+	case *wire.WantBatches:
+		return mgr.serve(m.Round, conn, func(r *Round) error { return r.batches.serve(from, m, conn) })
+	case *wire.WantUnlogged:
+		return mgr.serve(m.Round, conn, func(r *Round) error { return r.entry.serveUnlogged(from, conn) })
+	case *wire.WantRoots:
+		return mgr.h.serveRoots(ctx, from, m, conn)
+	case *wire.WantAttendance:
+		return mgr.h.serveAttendance(ctx, m.Round, conn)
 	case *wire.WantAudit:
-		return mgr.serve(m.Round, conn, func(r *Round) error { return r.serveAudit(conn) })
+		return mgr.serve(m.Round, conn, byTable)
 	case *wire.WantSum:
 		return mgr.serve(m.Round, conn, func(r *Round) error { return r.serveSum(conn) })
 	case *wire.WantRecord:
 		return mgr.serve(m.Round, conn, func(r *Round) error { return r.serveRecord(conn) })
 	case *wire.WantProducts:
-		return mgr.serve(m.Round, conn, func(r *Round) error { return r.table.ServeProducts(ctx, from, m, conn) })
+		return mgr.serve(m.Round, conn, byTable)
+	case *wire.WantFragments:
+		return mgr.serve(m.Round, conn, byTable)
 	case *wire.WantBucket:
-		return mgr.serve(m.Round, conn, func(r *Round) error { return r.table.ServeBucket(from, m.Bucket, conn) })
+		return mgr.serve(m.Round, conn, byTable)
 	}
 	return mgr.h.ReportLie(from, LieRequest, mgr.h.Archive.NextRound())
 }

@@ -3,251 +3,209 @@ package round
 import (
 	"cmp"
 	"context"
-	"maps"
-	"math/rand/v2"
 	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/roots"
 	"github.com/lanternwall/lanternwall/internal/round/task"
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// See "Repair" in docs/protocol.md.
+// This file gets missing roots from peers, and gives them theirs (docs/protocol/round.md, "Roots").
 
-// honestHolders is how many honest servers hold each admitted submission, at least. Between them
-// they have every seed.
-const honestHolders = federation.Quorum - federation.Faulty
+const (
+	// repairSlots is how many requests for roots may be under way. Standing dealings get only standingSlots,
+	// and queue behind every bucket that waits.
+	repairSlots   = 12
+	standingSlots = 8
+	// gracePerDealing lets a long reply come on a connection that is new, and so is slow at first.
+	gracePerDealing = time.Millisecond
+	// serveRate is how many dealings a peer is sent in a second: 11 MB. It can save up for as many as the server keeps.
+	serveRate = 20_000
+)
 
-// repairBatch returns how many submissions are asked for in one request.
-func repairBatch(attachments bool) int {
-	if attachments {
-		return 32
-	}
-	return receipt.MaxBucketSize
+// A repairPeer is what a server knows of one peer's part in repairs.
+type repairPeer struct {
+	took    time.Duration // its last request, or that whole attempt if it fell short. The quickest are asked first
+	budget  *rate.Limiter
+	serving task.Semaphore // so that it can keep only one core busy
 }
 
-// A RepairGoal says what a repair must get of each submission. Every repair gets the seeds.
-type RepairGoal struct {
-	// Reached reports whether a submission needs no repair.
-	Reached func(receipt.SubmissionID) bool
-	// NewCollector, if set, makes the repair ask for the peers' attachments too.
-	NewCollector func(receipt.SubmissionID) Collector
+// rootsWanted are some dealings that a task waits for.
+type rootsWanted struct {
+	round    uint64
+	dealings [][32]byte
+	attempt  *repairAttempt // once one has taken them
+	taken    context.CancelFunc
 }
 
-// A Collector is given each peer's checked attachment of one submission. It reports whether it
-// needs no more. It may release the lock.
-type Collector func(from int, attachment []byte) (done bool)
+// A repairAttempt is one request, to as many peers as it takes.
+type repairAttempt struct {
+	*Host
+	request    *wire.WantRoots
+	collecting sync.Mutex // replies are checked without the rounds' lock
+	collector  *roots.Collector
+	repaired   []*roots.Dealt
+	spoken     int // peers that have given what they have, or have lied
+	lied       [federation.Size]bool
+	fellShort  [federation.Size]bool
 
-func (g RepairGoal) wantsAttachments() bool { return g.NewCollector != nil }
-
-// Missing returns the submissions that need repair.
-func (g RepairGoal) Missing(submissions []receipt.SubmissionID) (missing []receipt.SubmissionID) {
-	for _, m := range submissions {
-		if !g.Reached(m) {
-			missing = append(missing, m)
-		}
-	}
-	return missing
+	over, settled bool
+	ended         task.Signal
 }
 
-// SeedsGoal returns the goal of a repair that gets only the seeds.
-func (r *Round) SeedsGoal() RepairGoal { return RepairGoal{Reached: r.hasSeeds} }
-
-// GetOrRepair returns the holdings of admitted submissions, in order. It first repairs those whose
-// seeds the server lacks.
-func (r *Round) GetOrRepair(ctx context.Context, submissions []receipt.SubmissionID) ([]*Holding, error) {
-	if err := r.RepairAll(ctx, submissions, r.SeedsGoal()); err != nil {
-		return nil, err
-	}
-	held, _ := r.Lookup(submissions)
-	return held, nil
-}
-
-// RepairAll retries until the goal is reached for all these admitted submissions, or ctx ends.
-func (r *Round) RepairAll(ctx context.Context, submissions []receipt.SubmissionID, goal RepairGoal) error {
-	for first := true; ; first = false {
-		missing := goal.Missing(submissions)
-		if len(missing) == 0 {
+// repairRoots returns once the server has a bucket's missing roots on disk, or ctx ends.
+func (h *Host) repairRoots(ctx context.Context, round uint64, dealings [][32]byte) error {
+	for {
+		if h.askForRoots(ctx, round, dealings); len(h.Roots.Missing(dealings, round)) == 0 {
 			return nil
 		}
-		if ctx.Err() != nil || !first && !r.Sleep(ctx, Tick) {
+		if !h.Sleep(ctx, HedgeDelay) {
 			return ctx.Err()
 		}
-		r.Repair(ctx, missing, goal, func() bool { return true })
 	}
 }
 
-// Repair makes one attempt at each batch that is still worthwhile once it may start.
-func (r *Round) Repair(ctx context.Context, missing []receipt.SubmissionID, goal RepairGoal, worthwhile func() bool) {
-	var batches task.Group
-	for batch := range slices.Chunk(missing, repairBatch(goal.wantsAttachments())) {
-		if r.Acquire(ctx, &r.RepairSlots) {
-			r.Start(&batches, func() {
-				defer r.RepairSlots.Release()
-				if worthwhile() {
-					r.repair(ctx, batch, goal)
-				}
-			})
-		}
+// askForRoots makes one attempt to repair up to [wire.MaxRepaired] dealings. Calls that wait for a slot share the next attempt.
+// It reports whether another would be of no use now: all are there, or all peers but two have given what they have, in vain.
+func (h *Host) askForRoots(ctx context.Context, round uint64, dealings [][32]byte) (settled bool) {
+	waiting, taken := context.WithCancel(ctx)
+	defer taken()
+	r, own := &h.repairs, &rootsWanted{round: round, dealings: dealings, taken: taken}
+	r.waiting = append(r.waiting, own)
+	if h.Acquire(waiting, &r.slots) {
+		defer r.slots.Release()
+		a := &repairAttempt{Host: h, request: &wire.WantRoots{Round: round}}
+		a.take(own)
+		r.waiting = slices.DeleteFunc(r.waiting, func(w *rootsWanted) bool { return w == own || a.take(w) })
+		a.settled, a.over = a.run(ctx), true
+		a.ended.Broadcast()
 	}
-	r.Join(&batches)
+	r.waiting = slices.DeleteFunc(r.waiting, func(w *rootsWanted) bool { return w == own })
+	a := own.attempt
+	return a != nil && h.Until(ctx, &a.ended, func() bool { return a.over }) == nil && a.settled
 }
 
-// A partialRepair is what a repair has got of one submission so far.
-type partialRepair struct {
-	hash    [32]byte
-	seeds   submission.SeedCollector
-	collect Collector // nil if only the seeds are wanted
+// take adds some dealings to the request, and reports whether they fit.
+func (a *repairAttempt) take(w *rootsWanted) bool {
+	if w.round != a.request.Round || len(a.request.Dealings)+len(w.dealings) > wire.MaxRepaired {
+		return false
+	}
+	a.request.Dealings, w.attempt = append(a.request.Dealings, w.dealings...), a
+	w.taken()
+	return true
 }
 
-func (r *Round) repair(ctx context.Context, batch []receipt.SubmissionID, goal RepairGoal) {
-	batch = goal.Missing(batch)
-	pending := map[uint32]*partialRepair{} // by client; removed when complete
-	for _, m := range batch {
-		pending[m.Client] = &partialRepair{hash: m.Header}
-		if goal.wantsAttachments() {
-			pending[m.Client].collect = goal.NewCollector(m)
-		}
+func (a *repairAttempt) run(ctx context.Context) (settled bool) {
+	m, peers, began := a.request, &a.repairs.peers, a.Now()
+	if m.Round < a.firstUnpublished() { // no peer would reply, and a long repair must go on to the next round
+		return false
 	}
-	if len(pending) == 0 {
-		return
-	}
-	r.Hedge(ctx, HedgedRequest{
-		Peers: r.peersToAsk(), Initial: honestHolders, Grace: ProgressTimeout,
-		Done: func() bool { return len(pending) == 0 },
-		Request: func(ctx context.Context, from int, progress func()) bool {
-			helped, err := r.fetchForRepair(ctx, from, pending, goal.wantsAttachments(), progress)
-			r.limits[from-1].repairFailures++
-			if err == nil && helped > 0 { // a trickle is no help
-				r.limits[from-1].repairFailures = 0
-			}
-			return helped == len(batch)
-		},
+	a.Unlocked(func() {
+		m.Dealings = a.Roots.Missing(m.Dealings, m.Round)
+		a.collector = roots.NewCollector(a.Federation.ID(), a.Self, m)
 	})
-	// These seeds are on other honest disks, so one try at saving them is enough.
-	held, _ := r.Lookup(batch)
-	held = slices.DeleteFunc(held, func(h *Holding) bool { return !goal.Reached(h.submissionID()) })
-	oneAttempt, cancel := context.WithCancel(ctx)
-	cancel()
-	r.saveHeld(oneAttempt, held)
-}
-
-// peersToAsk returns the peers in an order that differs from one call to the next. Peers that have
-// lately failed to help with a repair come last.
-func (r *Round) peersToAsk() []int {
-	peers := slices.Clone(r.Others)
-	random := rand.New(rand.NewPCG(uint64(r.Now().UnixNano()), uint64(r.Self)))
-	random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	slices.SortStableFunc(peers, func(a, b int) int {
-		return cmp.Compare(r.limits[a-1].repairFailures, r.limits[b-1].repairFailures)
+	a.Hedge(ctx, HedgedRequest{
+		Peers:   slices.SortedStableFunc(slices.Values(a.Others), func(a, b int) int { return cmp.Compare(peers[a-1].took, peers[b-1].took) }),
+		Initial: federation.Faulty + 1,
+		Grace:   2*HedgeDelay + time.Duration(len(m.Dealings))*gracePerDealing,
+		Done:    func() bool { return len(a.repaired) == len(m.Dealings) },
+		Request: a.ask,
 	})
-	return peers
+	for i := range peers {
+		if a.lied[i] || a.fellShort[i] { // or a liar that is quick would always be asked
+			peers[i].took = a.Since(began)
+		}
+	}
+	dealt, heardEnough := a.repaired, a.spoken >= len(a.Others)-federation.Faulty // late replies may still come
+	if a.tryUnlocked(func() error { return a.store(ctx, dealt) }) != nil {
+		return false
+	}
+	return len(dealt) == len(m.Dealings) || heardEnough && len(dealt) == 0
 }
 
-// fetchForRepair fetches one peer's parts of the pending submissions, and returns how many
-// submissions that peer helped with.
-func (r *Round) fetchForRepair(
-	ctx context.Context, from int, pending map[uint32]*partialRepair, attachments bool, progress func(),
-) (helped int, err error) {
-	// In order, so that the parts of one submission come together.
-	request := &wire.WantHeld{Round: r.Number, Attachments: attachments, Clients: slices.Sorted(maps.Keys(pending))}
-	asked := map[[32]byte]bool{}
-	for _, client := range request.Clients {
-		asked[pending[client].hash] = true
-	}
-	if len(asked) == 0 {
-		return 0, nil
-	}
-	err = Call(ctx, r.Host, from, request, wire.MaxControlMessage+r.layout.Claim+r.layout.Attachment, func(m *wire.Held) error {
-		var header *submission.Header
-		r.Unlocked(func() { header = r.checkRepairReply(from, m, asked) })
-		if header == nil {
-			return r.ReportLie(from, LieRepair, r.Number)
+// ask takes in one peer's replies, and reports whether they had every dealing.
+func (a *repairAttempt) ask(ctx context.Context, from int, progress func()) bool {
+	began, due, given := a.Now(), len(a.request.Dealings), 0
+	Call(ctx, a.Host, from, a.request, wire.MaxRoots, func(m *wire.Roots) error {
+		if due <= 0 {
+			return a.ReportLie(from, LieRequest, a.request.Round)
 		}
-		if len(m.Attachment) > 0 || !attachments {
-			helped++
+		due, given = due-wire.RootsPerReply, given+len(m.Dealings)
+		if a.collect(from, m); a.lied[from-1] {
+			return errLied
 		}
-		partial := pending[header.Client]
-		if partial == nil {
-			return nil
-		}
-		partial.seeds.Add(m.Seeds, from, r.Self)
-		if attachments && (len(m.Attachment) == 0 || !partial.collect(from, m.Attachment)) {
-			return nil
-		}
-		seeds := partial.seeds.Seeds()
-		if seeds == nil {
-			return nil
-		}
-		if pending[header.Client] != nil { // another reply may have completed it while the lock was released
-			r.storeHolding(Holding{Held: submission.Held{Header: header, Seeds: seeds}, hash: partial.hash})
-			r.Monitor.Count(Repaired)
-			delete(pending, header.Client)
-			progress()
-		}
+		progress()
 		return nil
 	})
-	return helped, err
+	if due <= 0 || a.lied[from-1] {
+		a.spoken++
+	}
+	a.repairs.peers[from-1].took = a.Since(began)
+	a.fellShort[from-1] = a.lied[from-1] || given < len(a.request.Dealings)
+	return !a.fellShort[from-1]
 }
 
-// checkRepairReply returns the header of a reply that was asked for and is valid, or nil. An honest
-// server's reply always is. It does not need the lock.
-func (r *Round) checkRepairReply(from int, m *wire.Held, asked map[[32]byte]bool) *submission.Header {
-	header, err := submission.ParseHeader(m.Header)
-	if err != nil {
-		return nil
+func (a *repairAttempt) collect(from int, m *wire.Roots) {
+	var complete []*roots.Dealt
+	var liars []int
+	a.Unlocked(func() {
+		a.collecting.Lock()
+		defer a.collecting.Unlock()
+		complete, liars = a.collector.Add(from, m.Dealings)
+	})
+	a.repaired = append(a.repaired, complete...)
+	for _, liar := range liars {
+		if !a.lied[liar-1] {
+			a.lied[liar-1] = true
+			a.ReportLie(liar, LieRepair, a.request.Round)
+		}
 	}
-	hash := header.Hash()
-	if !asked[hash] || !r.isValidClaim(header) || !header.CheckRepairSeeds(m.Seeds, from, r.Self) ||
-		len(m.Attachment) > 0 && r.checkPart(header, from, m.Attachment) != nil {
-		return nil
-	}
-	delete(asked, hash)
-	return header
 }
 
-// serveRepair sends a peer this server's parts of admitted submissions: only those seeds that the
-// client dealt to that peer too and, if the peer asks, what the table attaches.
-func (r *Round) serveRepair(to int, m *wire.WantHeld, conn wire.Sender) error {
-	for _, client := range m.Clients {
-		p, h := r.admitted[client], r.held[client]
-		if p.bucket == nil || h == nil || h.submissionID() != p.submissionID() || h.Seeds == nil {
-			continue
-		}
-		// An honest peer needs each submission's seeds once, and its attachment once.
-		peer := &r.peerStates[to-1]
-		peer.repairsServed++
-		if peer.repairsServed > 2*len(r.admitted) && !r.waitToResend(r.Alive, to, len(r.table.Attachment(h.submissionID()))) {
-			return nil
-		}
-		reply, attachment := new(wire.Held), noAttachment
-		if m.Attachments {
-			attachment = r.table.AttachToRepair(to, h.submissionID(), h.Header)
-		}
-		r.Unlocked(func() {
-			reply.Header, reply.Seeds, reply.Attachment = h.Header.Bytes(), h.Seeds.For(r.Self, to), attachment()
-		})
-		if !r.table.WaitToSend(to, reply.Attachment) {
-			return nil
-		}
-		if err := r.Send(conn, reply); err != nil {
+// store does not need the lock.
+func (a *repairAttempt) store(ctx context.Context, dealt []*roots.Dealt) error {
+	if err := a.Roots.Add(ctx, dealt); err != nil {
+		return err
+	}
+	for _, d := range dealt {
+		clear(d.Roots[:])
+		a.Monitor.Count(Repaired)
+	}
+	return nil
+}
+
+// serveRoots sends a peer what the server has of some dealings, for an unpublished round that has terms.
+func (h *Host) serveRoots(ctx context.Context, to int, m *wire.WantRoots, conn wire.Sender) error {
+	if !slices.ContainsFunc(h.ledgerRounds(), func(v ledger.View) bool { return v.Number == m.Round }) {
+		return nil
+	}
+	id := h.Federation.ID()
+	for first := 0; first < len(m.Dealings); first += wire.RootsPerReply {
+		if err := h.serveSomeRoots(ctx, id, to, m, first, conn); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// repairing reports whether the server may lack something of the round that it promised to keep
-// before its disk was lost. If the server reported itself healthy meanwhile, operators who rebuild
-// their servers one after another could lose a seed between them.
-//
-// After the close a server also promises the sum and the record, in votes that a liar can
-// keep from the log until later. So only publication ends the doubt about such a round.
-func (r *Round) repairing() bool { return r.closedAtStart || r.lacksSeeds(r.bucketsAtStart) }
-
-// lacksSeeds reports whether the server lacks any seed of the round's first n buckets.
-func (r *Round) lacksSeeds(n int) bool {
-	return len(r.buckets) < n || slices.ContainsFunc(r.buckets[:n], func(b *Bucket) bool { return !b.prepared })
+func (h *Host) serveSomeRoots(ctx context.Context, id [32]byte, to int, m *wire.WantRoots, first int, conn wire.Sender) error {
+	peer, now := &h.repairs.peers[to-1], h.Now()
+	delay := peer.budget.ReserveN(now, min(wire.RootsPerReply, len(m.Dealings)-first)).DelayFrom(now)
+	if delay > 0 && !h.Sleep(ctx, delay) || !h.Acquire(ctx, &peer.serving) {
+		return ctx.Err()
+	}
+	reply := new(wire.Roots)
+	h.Unlocked(func() { reply.Dealings = h.Roots.Shared(id, m, first, h.Self, to) })
+	peer.serving.Release()
+	defer clear(reply.Dealings)
+	if m.Round < h.firstUnpublished() {
+		return nil // an empty reply would say that it lacks them
+	}
+	return h.Send(conn, reply)
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// No wait may depend on any two peers. So there are two ways to make a request of several:
-// [Host.RetryEachPeer] and [Host.Hedge].
+// No wait may depend on any two peers. So there are two ways to make a request of several.
+// [Host.RetryEachPeer] asks all six, each at its own pace. [Host.Hedge] asks as few as will do, for repairs, whose replies are long.
 
 const (
 	// HedgeDelay is the least time that peers get before they count as slow.
@@ -60,6 +60,36 @@ func (h *Host) RetryEachPeer(ctx context.Context, group *task.Group, pause time.
 			}
 		})
 	}
+}
+
+// Fetch returns bytes that the ledger names by hash, and that check accepts. It takes the bytes
+// from a file, or else from a peer. It returns nil if ctx ends first.
+func (r *Round) Fetch(
+	ctx context.Context, file string, request wire.Message, limit int, lie Lie, check func([]byte) bool,
+) []byte {
+	if saved := r.read(file); saved != nil {
+		if check(saved) {
+			return saved
+		}
+		r.Monitor.Damaged(r.Number, "the saved "+file+" is not the one that the ledger names")
+	}
+	requestCtx, stop := context.WithCancel(ctx)
+	defer stop()
+	var requests task.Group
+	var found []byte
+	r.RetryEachPeer(requestCtx, &requests, 2*Tick, func(from int) bool {
+		Call(requestCtx, r.Host, from, request, wire.MaxControlMessage+limit, func(m *wire.Data) error {
+			if !check(m.Bytes) {
+				return r.ReportLie(from, lie, r.Number)
+			}
+			found = m.Bytes
+			stop()
+			return nil
+		})
+		return false
+	})
+	r.Join(&requests)
+	return found
 }
 
 // A HedgedRequest is one attempt to get something that takes replies from several peers.

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 func TestHedgedRequest(t *testing.T) {
@@ -67,4 +70,9 @@ func TestHedgedRequest(t *testing.T) {
 			})
 		})
 	}
+}
+
+// bareHost is server 7, with no log, peers, disk or archive.
+func bareHost() *Host {
+	return newHost(Config{Federation: federationtest.New(federationtest.Options{}).Federation, Scheduler: new(wait.Scheduler)}, 7)
 }

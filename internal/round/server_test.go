@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,13 +13,14 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/batch"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/roundtest"
 	"github.com/lanternwall/lanternwall/internal/round/task"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
@@ -35,27 +37,33 @@ var (
 
 // A testServer is server 1 alone, in virtual time, in a fake host with a real archive.
 type testServer struct {
-	unseconded bool // the test itself logs the server's Absent
+	censored bool  // awaitVote does not log the server's answers
+	named    uint8 // the servers that its vote named as absent
 
 	*round.Manager
 	*roundtest.Host
-	archive   *archive.Archive
-	bulletin  *recordtest.Log
-	audit     chan record.Verdict
-	latency   time.Duration // of peers' replies; each peer is a little slower than the one before
-	unsealing func()        // if set, runs while a part is being checked
-	repairs   bool          // whether the table repairs the seeds of each bucket, as real ones do
+	archive  *archive.Archive
+	bulletin *recordtest.Log
+	audit    chan record.Verdict
+	latency  time.Duration // of peers' replies; each peer is a little slower than the one before
+	stop     func()
+	config   round.Config
 
+	rootsSync  atomic.Int64 // how long writing roots takes
 	timersLate atomic.Int64 // by how much, as when the server is short of processor time
+	bodyTime   atomic.Int64 // how long each body takes to come
 
 	// Mu guards these.
 	secret   *submission.SealingSecret
 	round    *round.Round
-	table    byteTable
+	offered  map[[32]byte]map[int]*wire.Batch   // what each peer sends for a hash
+	asked    [1 + federation.Size]int           // for how many batches
+	slow     [1 + federation.Size]time.Duration // each peer's reply with batches
 	replies  func(from int, request wire.Message) []wire.Message
 	declined []uint64 // the rounds for which it has not vouched
-	backlog  bool     // uploads are on their way
-	texts    bool     // whether they were opened
+	backlog  []int    // the entries whose bodies are still on their way
+	prepared []submission.Held
+	texts    bool // whether they were opened
 }
 
 // withServer runs a test with round 2 filling, and clients 1 and 2 enrolled.
@@ -70,25 +78,40 @@ func withServerAfter(t *testing.T, name string, before, test func(*testServer)) 
 			secret, public := submission.GenerateSealingKey()
 			s := &testServer{Host: roundtest.NewHost(t, fed), secret: must.Get(submission.ParseSealingSecret(secret)),
 				archive: must.Get(archive.Open(t.TempDir(), fed.Federation)), bulletin: recordtest.New(fed),
-				audit: make(chan record.Verdict, 1)}
+				audit: make(chan record.Verdict, 1), offered: map[[32]byte]map[int]*wire.Batch{}}
 			defer s.archive.Close()
 			s.Reply = s.reply
 			config := s.Config(1)
 			config.Kind, config.Secret, config.Archive, config.Monitor = s, s.sealingSecret, testArchive{s.archive}, s
+			config.Peers, config.Disk = s, s
 			config.Scheduler = lateScheduler{config.Scheduler, &s.timersLate}
-			s.Manager = must.Get(round.New(config))
+			s.config, s.Manager = config, must.Get(round.New(config))
 			s.log(ledger.SealingKey{Serial: 1, Key: public}, 1, 2, 3, 4, 5, 6, 7)
 			s.enrol(1)
 			s.enrol(2)
 			before(s)
-			ctx, stop := context.WithCancel(t.Context())
-			go s.Run(ctx)
-			s.quiesce()
+			s.start()
 			defer time.Sleep(time.Minute) // for the tasks that outlive a round
-			defer stop()
+			defer func() { s.stop() }()
 			test(s)
 		})
 	})
+}
+
+func (s *testServer) start() {
+	ctx, stop := context.WithCancel(s.T.Context())
+	s.stop = stop
+	go s.Run(managerContext{ctx})
+	s.quiesce()
+}
+
+// restart leaves the server only its disk.
+func (s *testServer) restart() {
+	s.stop()
+	s.quiesce()
+	s.Do(func() { s.Submitted = nil })
+	s.Manager = must.Get(round.New(s.config))
+	s.start()
 }
 
 // publishOpening puts the two rounds in the archive that carry the first terms.
@@ -109,8 +132,10 @@ func (s *testServer) withTerms(r record.Record) record.Record {
 }
 
 // quiesce lets the server do all that it will without further input.
-func (s *testServer) quiesce() {
-	time.Sleep(3 * round.Tick)
+func (s *testServer) quiesce() { s.sleep(3 * round.Tick) }
+
+func (s *testServer) sleep(d time.Duration) {
+	time.Sleep(d)
 	synctest.Wait()
 }
 
@@ -127,12 +152,127 @@ func (s *testServer) suspendAll() {
 	s.log(ledger.NewsroomVote{Newsroom: n.Key, Name: n.Name, Quota: n.Quota, Suspended: true, Version: 1, Expires: time.Now().Add(time.Hour)}, five...)
 }
 
-func (s *testServer) admit(parts ...testSubmission) {
-	e := ledger.Holdings{Round: number}
+// A testBatch is a batch, with the packets that its entry has.
+type testBatch struct {
+	*batch.Batch
+	subs []*submission.Submission
+}
+
+func (s *testServer) seal(p testSubmission) *submission.Submission {
+	return p.Seal(s.Ledger.Rounds()[number].Terms.SealingKeys)
+}
+
+func (s *testServer) pack(entry int, parts ...testSubmission) testBatch {
+	var subs []*submission.Submission
 	for _, p := range parts {
-		e.Submissions = append(e.Submissions, p.submissionID())
+		subs = append(subs, s.seal(p))
 	}
-	s.log(e, five...)
+	return pack(entry, subs...)
+}
+
+func pack(entry int, subs ...*submission.Submission) testBatch {
+	format := batch.Format{Federation: fed.ID(), Round: subs[0].Header.Round, Life: submission.Life(fed.Period), Claim: 1}
+	return testBatch{format.Pack(entry, subs), subs}
+}
+
+// reply is what the entry sends to server 1.
+func (b testBatch) reply() *wire.Batch {
+	return &wire.Batch{Hash: b.Hash, Body: b.Body, Packets: batch.PacketsFor(b.subs, 1)}
+}
+
+func (b testBatch) roster() ledger.Roster { return ledger.Roster{Roster: *b.Roster()} }
+
+// passAll is an answer that passes every item.
+func (b testBatch) passAll() ledger.Answers {
+	answer := ledger.Answer{Batch: b.Hash}
+	for place := range b.Len() {
+		answer.Passed.Add(place)
+	}
+	return ledger.Answers{Round: b.subs[0].Header.Round, Answers: []ledger.Answer{answer}}
+}
+
+// offer has peers send m when they are asked for its hash.
+func (s *testServer) offer(m *wire.Batch, peers ...int) {
+	s.Do(func() {
+		if s.offered[m.Hash] == nil {
+			s.offered[m.Hash] = map[int]*wire.Batch{}
+		}
+		for _, peer := range peers {
+			s.offered[m.Hash][peer] = m
+		}
+	})
+}
+
+// post does what an honest entry does with a batch.
+func (s *testServer) post(b testBatch) testBatch {
+	s.offer(b.reply(), b.Entry)
+	s.log(b.roster(), b.Entry)
+	return b
+}
+
+// admit has five peers pass submissions that came through server 2.
+func (s *testServer) admit(parts ...testSubmission) testBatch {
+	b := s.post(s.pack(2, parts...))
+	s.log(b.passAll(), five...)
+	return b
+}
+
+// admitUnseen is like admit, but nobody offers the batch.
+func (s *testServer) admitUnseen(parts ...testSubmission) testBatch {
+	b := s.pack(2, parts...)
+	s.Apply(b.roster(), 2)
+	s.log(b.passAll(), five...)
+	return b
+}
+
+// offerRoots has the peers answer a request for the roots of these dealings.
+func (s *testServer) offerRoots(parts ...testSubmission) {
+	s.Do(func() {
+		s.replies = func(from int, request wire.Message) []wire.Message {
+			m, ok := request.(*wire.WantRoots)
+			if !ok {
+				return nil
+			}
+			reply := new(wire.Roots)
+			for place, hash := range m.Dealings {
+				if at := slices.IndexFunc(parts, func(p testSubmission) bool { return p.Header.Dealing == hash }); at >= 0 {
+					kept := submission.Kept{Dealing: parts[at].Dealing.Context(), Roots: parts[at].Roots.Of(from)}
+					kept.Roots.Step(m.Round - parts[at].Header.Round)
+					shared := submission.Share(parts[at].Header.Federation, []submission.Kept{kept}, m.Round, from, 1)
+					reply.Dealings = append(reply.Dealings, wire.DealtRoots{Place: uint16(place), Shared: shared[0]})
+				}
+			}
+			return []wire.Message{reply}
+		}
+	})
+}
+
+// wantPasses checks which places of a batch the server has passed.
+func (s *testServer) wantPasses(b testBatch, want ...int) {
+	s.T.Helper()
+	var got []int
+	for place := range b.Len() {
+		if slices.ContainsFunc(submitted[ledger.Answers](s), func(e ledger.Answers) bool {
+			return slices.ContainsFunc(e.Answers, func(a ledger.Answer) bool { return a.Batch == b.Hash && a.Passed.Has(place) })
+		}) {
+			got = append(got, place)
+		}
+	}
+	if !slices.Equal(got, want) {
+		s.T.Errorf("it has passed the places %v, want %v", got, want)
+	}
+}
+
+// submitted returns the server's statements of one kind.
+func submitted[E ledger.Statement](s *testServer) (some []E) {
+	s.Do(func() {
+		for _, e := range s.Submitted {
+			if e, ok := e.(E); ok {
+				some = append(some, e)
+			}
+		}
+	})
+	return some
 }
 
 func (s *testServer) close() { s.log(ledger.Close{Round: number}, five...) }
@@ -159,34 +299,6 @@ func (s *testServer) request(request wire.Message) []wire.Message {
 	return replies.messages
 }
 
-// A holding is what the server has of a submission.
-type holding struct {
-	Seeds      *submission.Seeds // nil if it has lost its sealing key
-	Attachment []byte
-}
-
-// holding returns nil unless the server has the submission's attachment.
-func (s *testServer) holding(p testSubmission) (h *holding) {
-	s.round.Locked(func() {
-		if attachment := s.table.Attachment(p.submissionID()); attachment != nil {
-			h = &holding{Attachment: attachment}
-			if held, _ := s.round.Lookup([]receipt.SubmissionID{p.submissionID()}); len(held) > 0 {
-				h.Seeds = held[0].Seeds
-			}
-		}
-	})
-	return h
-}
-
-// repair makes one attempt to repair some submissions.
-func (s *testServer) repair(goal round.RepairGoal, parts ...testSubmission) {
-	var submissions []receipt.SubmissionID
-	for _, p := range parts {
-		submissions = append(submissions, p.submissionID())
-	}
-	s.round.Locked(func() { s.round.Repair(s.T.Context(), submissions, goal, func() bool { return true }) })
-}
-
 type inbox struct{ messages []wire.Message }
 
 func (i *inbox) Close() error              { return nil }
@@ -197,114 +309,70 @@ type testSubmission struct{ *submission.Draft }
 
 // newSubmission returns a submission whose claim is that letter.
 func newSubmission(client uint32, claim byte) testSubmission {
-	return newSubmissionFor(fed.ID(), number, client, claim)
-}
-
-func newSubmissionFor(federation [32]byte, round uint64, client uint32, claim ...byte) testSubmission {
-	d := submission.NewDraft(federation, round, client)
-	d.Header.Claim = claim
-	d.Header.Sign(roundtest.ClientKey(client))
+	d := submission.NewDraft(fed.ID(), number, client)
+	d.Deal(roundtest.ClientKey(client), submission.Life(fed.Period))
+	d.Header.Claim = []byte{claim}
 	return testSubmission{d}
 }
 
-func (p testSubmission) submissionID() receipt.SubmissionID {
-	return receipt.SubmissionID{Client: p.Header.Client, Header: p.Header.Hash()}
+// next returns a bare claim to the round after, under the same dealing.
+func (p testSubmission) next() testSubmission {
+	d := &submission.Draft{Header: new(*p.Header), Roots: p.Roots}
+	d.Header.Round++
+	d.Roots.Step(1)
+	return testSubmission{d}
 }
 
-func (p testSubmission) attachment(server int) []byte {
-	return []byte{p.Header.Claim[0] + byte(server)}
-}
-
-func (s *testServer) forward(p testSubmission) *wire.Forward {
-	return &wire.Forward{Header: p.Header.Bytes(), Packet: p.Packet(1, s.round.Terms.SealingKeys[0]),
-		Attachment: p.attachment(1)}
-}
-
-func (p testSubmission) repairReply(from int) *wire.Held {
-	return &wire.Held{Header: p.Header.Bytes(), Seeds: p.Held(from).Seeds.For(from, 1), Attachment: p.attachment(from)}
-}
-
-// A byteTable is the smallest table: a claim of one byte, not zero, to which each server's
-// attachment adds that server's number.
+// A byteTable is the smallest table: a claim and a body of one byte each, neither of them zero.
 type byteTable struct {
-	round.NoAttachments
-	s           *testServer
-	r           *round.Round
-	attachments map[uint32]memberAttachment // by client
+	s *testServer
+	r *round.Round
 }
-
-type memberAttachment struct {
-	submissionID receipt.SubmissionID
-	bytes        []byte
-}
-
-func (s *testServer) MaxAttachment() int { return 1 }
 
 func (s *testServer) NewTable(r *round.Round) round.Table {
-	l := byteTable{s: s, r: r, attachments: map[uint32]memberAttachment{}}
 	if r.Number == number {
-		s.Do(func() { s.round, s.table = r, l })
+		s.Do(func() { s.round = r })
 	}
-	return l
+	return byteTable{s, r}
 }
 
-func (byteTable) Layout() round.Layout {
-	return round.Layout{Claim: 1, Body: 1, Attachment: 1, Sum: 16, Steps: []string{"only"},
+func (l byteTable) Layout() round.Layout {
+	layout := round.Layout{Claim: 1, Sum: 16, Steps: []string{"only"},
 		Share: func(step, _ int) int { return map[int]int{0: 5}[step] }, Reveals: func(int) int { return 0 }}
+	if layout.Contributions = fed.Tables == federation.Factored; !layout.Contributions {
+		layout.Body, layout.Bodies = 1, l
+	} else if fed.Long() {
+		layout.Contributions = false // no test logs their rosters
+	}
+	return layout
 }
 
-func (byteTable) Check(h *submission.Header, server int, attachment []byte) error {
-	if h.Claim[0] == 0 || attachment != nil && attachment[0] != h.Claim[0]+byte(server) {
-		return errors.New("not the claim's attachment")
+func (byteTable) Offer(uint32, bool) wire.Reply { return wire.Send }
+
+func (byteTable) Take(_ *submission.Header, body []byte) error {
+	if body[0] == 0 {
+		return errors.New("not a letter")
 	}
 	return nil
 }
 
-func (byteTable) Split(body []byte) (func(int) []byte, error) {
-	if len(body) != 1 {
-		return nil, errors.New("not one letter")
-	}
-	return func(server int) []byte { return []byte{body[0] + byte(server)} }, nil
-}
-
-func (l byteTable) KeepAttachment(m receipt.SubmissionID, attachment []byte) {
-	l.attachments[m.Client] = memberAttachment{m, attachment}
-}
-
-func (l byteTable) Attachment(m receipt.SubmissionID) []byte {
-	if a := l.attachments[m.Client]; a.submissionID == m {
-		return a.bytes
-	}
-	return nil
-}
-
-// attachmentsGoal makes this server's attachment of the mean of three peers'.
-func (l byteTable) attachmentsGoal() round.RepairGoal {
-	return round.RepairGoal{
-		Reached: func(m receipt.SubmissionID) bool { return l.Attachment(m) != nil },
-		NewCollector: func(m receipt.SubmissionID) round.Collector {
-			sum, peers := 0, 0
-			return func(from int, attachment []byte) bool {
-				sum, peers = sum+int(attachment[0])-from, peers+1
-				if peers == 3 {
-					l.KeepAttachment(m, []byte{byte(sum/3 + l.r.Self)})
-				}
-				return peers >= 3
-			}
-		},
+func (l byteTable) Judge(ctx context.Context, entry int, headers []submission.Header, pass func(int)) {
+	for i, header := range headers {
+		if d := time.Duration(l.s.bodyTime.Load()); d > 0 {
+			l.r.Sleep(ctx, d)
+		}
+		for waits := i == len(headers)-1; waits; waits = waits && l.r.Sleep(ctx, round.Tick) {
+			l.s.Do(func() { waits = slices.Contains(l.s.backlog, entry) })
+		}
+		if header.Claim[0] != 0 {
+			pass(i)
+		}
 	}
 }
 
-func (l byteTable) UploadsInFlight() (backlog bool) {
-	l.s.Do(func() { backlog = l.s.backlog })
-	return backlog
-}
-
-func (l byteTable) Prepare(b *round.Bucket) bool {
-	if l.s.repairs {
-		l.r.GetOrRepair(l.r.Alive, b.Submissions)
-	}
-	return true
+func (l byteTable) Prepare(_ *round.Bucket, held []submission.Held) bool {
+	l.s.Do(func() { l.s.prepared = append(l.s.prepared, held...) })
+	return held[0].Header.Claim[0] != 0
 }
 
 func (l byteTable) Audit(ctx context.Context) (v record.Verdict, sum []byte, err error) {
@@ -324,7 +392,7 @@ func (l byteTable) Audit(ctx context.Context) (v record.Verdict, sum []byte, err
 
 func (byteTable) Forget() {}
 
-func (byteTable) ServeProducts(context.Context, int, *wire.WantProducts, round.Replier) error {
+func (byteTable) Serve(context.Context, int, wire.Message, round.Replier) error {
 	return nil
 }
 
@@ -336,16 +404,39 @@ func (l byteTable) Texts(context.Context, *record.Record) error {
 }
 
 func (s *testServer) sealingSecret([]byte) (secret *submission.SealingSecret) {
-	if s.unsealing != nil {
-		s.unsealing()
-	}
 	s.Do(func() { secret = s.secret })
 	return secret
 }
 
+func (s *testServer) AppendRoots(ctx context.Context, file uint64, records [][]byte) error {
+	wait.Sleep(ctx, time.Duration(s.rootsSync.Load()))
+	return s.Host.AppendRoots(ctx, file, records)
+}
+
+func (s *testServer) Call(ctx context.Context, to int, request wire.Message, limit int, reply func(wire.Message) error) error {
+	if _, feed := request.(*wire.Subscribe); !feed && !wait.Sleep(ctx, s.latency*time.Duration(10+to)/10) {
+		return ctx.Err()
+	}
+	return s.Host.Call(ctx, to, request, limit, reply)
+}
+
 // reply speaks for a peer.
 func (s *testServer) reply(from int, request wire.Message) (replies []wire.Message) {
-	time.Sleep(s.latency * time.Duration(10+from) / 10)
+	if m, ok := request.(*wire.WantBatches); ok {
+		var delay time.Duration
+		s.Do(func() {
+			s.asked[from], delay = s.asked[from]+len(m.Hashes), s.slow[from]
+			for _, hash := range m.Hashes {
+				if reply := s.offered[hash][from]; reply != nil {
+					replies = append(replies, reply)
+				}
+			}
+		})
+		if time.Sleep(delay); s.Fed.Long() {
+			return append(replies, &wire.Done{})
+		}
+		return replies
+	}
 	s.Do(func() {
 		if s.replies != nil {
 			replies = s.replies(from, request)
@@ -374,4 +465,17 @@ func (s lateScheduler) Wait(ctx context.Context, wake <-chan struct{}, d time.Du
 		d += time.Duration(s.by.Load())
 	}
 	s.Scheduler.Wait(ctx, wake, d)
+}
+
+// Only the manager and its own tasks wait with this context. Rounds derive theirs from it.
+type managerContext struct{ context.Context }
+
+// managerLast lets every round see a block before the manager does.
+type managerLast struct{ task.Scheduler }
+
+func (s managerLast) Wait(ctx context.Context, wake <-chan struct{}, d time.Duration) {
+	s.Scheduler.Wait(ctx, wake, d)
+	if _, ok := ctx.(managerContext); ok {
+		s.Scheduler.Wait(ctx, nil, time.Millisecond)
+	}
 }

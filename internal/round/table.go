@@ -12,28 +12,21 @@ import (
 type Kind interface {
 	// NewTable returns a round's table. It may start tasks, but not wait.
 	NewTable(*Round) Table
-	// MaxAttachment returns the most that Layout.Attachment can be.
-	MaxAttachment() int
 }
 
 // A Table is all that a round knows of what its submissions carry.
 type Table interface {
 	Layout() Layout
-	// Check verifies a header's claim and a server's attachment, whose lengths are right. With a
-	// nil attachment it verifies the claim alone. It is called without the lock.
-	Check(header *submission.Header, server int, attachment []byte) error
-	// Prepare does the work on a bucket that need not wait for the close. It reports whether this
-	// server may sign the bucket, which means that all that the table needs of the bucket is on
-	// disk.
-	Prepare(*Bucket) bool
-	// UploadsInFlight reports whether uploads that came in time have yet to reach the log.
-	UploadsInFlight() bool
+	// Prepare does the work on a bucket that need not wait for the close. Held has the bucket's claims
+	// and seeds, in order, and their batches and roots are on disk. Prepare reports whether this server
+	// may give receipts, which means that all else that the table needs of the bucket is on disk too.
+	Prepare(b *Bucket, held []submission.Held) bool
 
 	// Audit runs from the close, with every bucket known, until ctx ends. Unless its
 	// verdict is to abort, it also returns the sum: all that was opened and that the
 	// texts will need. The verdict names the sum by hash. It releases no share that
-	// says anything about posts until [Round.AwaitAudit] has returned. If it
-	// votes to publish without that, it first calls [Round.SecureAdmissions].
+	// says anything about posts until five servers have witnessed the audit. If it
+	// votes to publish without that, it has been given every bucket to prepare.
 	Audit(ctx context.Context) (v record.Verdict, sum []byte, err error)
 	// Adopt reports whether sum is the one that a decided verdict names, and if so
 	// keeps it for Texts. This server may have had no part in the audit.
@@ -41,12 +34,11 @@ type Table interface {
 	// Texts opens the posts and puts them in the record. It may also set the record's count, and mark it
 	// as having unrecovered posts. It is called only once the verdict is in the log, and witnessed.
 	Texts(ctx context.Context, result *record.Record) error
-	// ServeProducts answers a peer's request for the shares that are too long for the feed.
-	ServeProducts(ctx context.Context, to int, request *wire.WantProducts, conn Replier) error
-	// Forget lets go of all that came from seeds. It is called once the round and its tasks have ended.
-	Forget()
 
-	Attachments
+	// Serve answers a peer's WantProducts, WantFragments, WantBucket or WantAudit. It ignores those of another kind.
+	Serve(ctx context.Context, to int, request wire.Message, conn Replier) error
+	// Forget lets go of all that the table holds. It is called once the round and its tasks have ended.
+	Forget()
 }
 
 // A Layout has the sizes of a round's messages, in bytes.
@@ -61,8 +53,8 @@ type Layout struct {
 	// Shape is what servers must agree on about the table, and the terms do not say.
 	Shape []byte
 
-	Body       int // that a client uploads beside its header; see [Attachments]
-	Attachment int // of each forward
+	Body   int    // that a client uploads beside its claim
+	Bodies Bodies // nil if Body is zero
 
 	// Contributions says that each server adds seeds of its own to the round.
 	Contributions bool

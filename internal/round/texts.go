@@ -10,7 +10,7 @@ import (
 )
 
 // This file takes a round from its verdict to the record that this server may sign.
-// See "Confirming or voiding a round" in docs/protocol.md.
+// See "Confirming or voiding a round" in docs/protocol/round.md.
 
 // RecordFile has the unsigned record, with every text in the clear. It lacks the next terms, as do
 // the bytes that are hashed and served: a peer could forge what the hash did not cover.
@@ -71,7 +71,7 @@ func (r *Round) fetchRecord(ctx context.Context) {
 	}
 	hash := r.RecordHash
 	request := &wire.WantRecord{Round: r.Number}
-	encoded := r.fetch(ctx, RecordFile, request, record.MaxSize(r.Verdict.Participants), LieRound, func(b []byte) (matches bool) {
+	encoded := r.Fetch(ctx, RecordFile, request, record.MaxSize(r.Verdict.Participants), LieRound, func(b []byte) (matches bool) {
 		r.Unlocked(func() { matches = sha256.Sum256(b) == hash })
 		return matches
 	})
@@ -100,7 +100,7 @@ func (r *Round) NoteTexts() { r.textsAt = r.Now() }
 
 // hasTexts reports whether this server has opened the posts, in this run or an earlier one.
 func (r *Round) hasTexts() bool {
-	return r.Since(r.textsAt) < wideningPatience*r.Federation.Period || r.record != nil || r.read(RecordFile) != nil
+	return r.Since(r.textsAt) < wideningPatience*r.Federation.Pace() || r.record != nil || r.read(RecordFile) != nil
 }
 
 func (r *Round) hasConfirmedRecord() bool { return r.Confirmed() && r.recordHash == r.RecordHash }

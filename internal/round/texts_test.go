@@ -153,13 +153,13 @@ func TestAFetchedRecordIsNotReplacedByALateOneOfItsOwn(t *testing.T) {
 
 func TestTrapARebuiltServerIsRepairingUntilItHasWhatItMayHavePromised(t *testing.T) {
 	lost := newSubmission(1, 'a')
+	var unseen testBatch
 	withServerAfter(t, "an open round", func(s *testServer) {
 		s.publishOpening()
-		s.repairs = true
 		if s.Repairing() {
 			s.T.Error("it is repairing a round that has admitted nobody")
 		}
-		s.admit(lost)
+		unseen = s.admitUnseen(lost)
 		if !s.Repairing() {
 			s.T.Error("it is not repairing a round that it has yet to begin")
 		}
@@ -167,14 +167,13 @@ func TestTrapARebuiltServerIsRepairingUntilItHasWhatItMayHavePromised(t *testing
 		if !s.Repairing() || !s.LacksSeeds(number) || s.LacksSeeds(9) {
 			s.T.Fatal("it lacks a seed, and does not say so")
 		}
-		s.Do(func() {
-			s.replies = func(from int, _ wire.Message) []wire.Message { return []wire.Message{lost.repairReply(from)} }
-		})
-		s.quiesce()
+		s.offer(unseen.reply(), 3)
+		s.offerRoots(lost)
+		time.Sleep(4 * round.HedgeDelay)
 		if s.Repairing() || s.LacksSeeds(number) {
 			s.T.Fatal("it has the seeds, and is still repairing")
 		}
-		s.admit(newSubmission(2, 'b'))
+		s.admitUnseen(newSubmission(2, 'b'))
 		if s.Repairing() {
 			s.T.Error("it is repairing what it cannot have promised")
 		}

@@ -1,16 +1,16 @@
 package round_test
 
 import (
-	"crypto/sha256"
-	"slices"
+	"crypto/ed25519"
+	"math/bits"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/round/roundtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -35,34 +35,27 @@ func (s *testServer) awaitVote(silent func(left time.Duration) bool) (vote ledge
 	for vote == nil && time.Since(deadline) < fed.Period*5/4 {
 		s.quiesce()
 		if !silent(time.Until(deadline)) {
-			s.log(nil)
-			s.secondAbsent()
+			s.logOwn()
 		}
-		s.Do(func() {
-			for _, e := range s.Submitted {
-				if e == (ledger.Close{Round: number}) || e == (ledger.Stall{Round: number}) {
-					vote = e
+		for _, e := range submitted[ledger.Close](s) {
+			if e.Round == number {
+				if vote, s.named = closeVote, e.Absent; bits.OnesCount8(e.Absent) > federation.Faulty {
+					vote = stallVote
 				}
 			}
-		})
+		}
 	}
 	return vote, time.Since(deadline)
 }
 
-// secondAbsent logs the server's Absent, if it has submitted one, with those of two peers that have seen the same.
-func (s *testServer) secondAbsent() {
-	var absent ledger.Statement
-	s.Do(func() {
-		for _, e := range s.Submitted {
-			if _, is := e.(ledger.Absent); is {
-				absent = e
-			}
+// logOwn commits a block, with the server's answers unless those are censored.
+func (s *testServer) logOwn() {
+	for _, e := range submitted[ledger.Answers](s) {
+		if !s.censored {
+			s.Apply(e, 1)
 		}
-	})
-	if absent != nil && !s.unseconded {
-		s.BlockApplied(s.Apply(absent, 1, 2, 3))
-		synctest.Wait()
 	}
+	s.log(nil)
 }
 
 // silence returns a silence of the log, between two times before the deadline.
@@ -79,8 +72,8 @@ func TestAServerVouchesOnlyIfTheLogRanWhileClientsSent(t *testing.T) {
 		"no silence":               {0, 0, ledger.Close{Round: number}},
 		"what two liars can cause": {6 * tenth, 6*tenth - 4*time.Second, ledger.Close{Round: number}},
 		"before clients send":      {12 * tenth, 8 * tenth, ledger.Close{Round: number}},
-		"while they send":          {7 * tenth, 4 * tenth, ledger.Stall{Round: number}},
-		"past the deadline":        {4 * tenth, -tenth, ledger.Stall{Round: number}},
+		"while they send":          {7 * tenth, 4 * tenth, stallVote},
+		"past the deadline":        {4 * tenth, -tenth, stallVote},
 	} {
 		withServer(t, name, func(s *testServer) {
 			if got, _ := s.vote(silence(c.from, c.to)); got != c.want {
@@ -113,7 +106,7 @@ func TestASilenceThatBarelyCountsAsAStallCostsNoRound(t *testing.T) {
 func TestAServerVouchesOnlyIfTheTermsWereOutInTime(t *testing.T) {
 	for left, want := range map[time.Duration]ledger.Statement{
 		fed.Period * 6 / 10: ledger.Close{Round: number},
-		fed.Period * 4 / 10: ledger.Stall{Round: number},
+		fed.Period * 4 / 10: stallVote,
 	} {
 		withServerAfter(t, left.String(), func(*testServer) {}, func(s *testServer) {
 			for time.Until(s.round.Terms.Deadline) > left {
@@ -132,7 +125,8 @@ func TestAServerVouchesOnlyIfTheTermsWereOutInTime(t *testing.T) {
 func TestTrapAStallComesAfterEveryClose(t *testing.T) {
 	var closed, stalled time.Duration
 	withServer(t, "backlog", func(s *testServer) {
-		s.Do(func() { s.backlog = true })
+		s.Do(func() { s.backlog = []int{2} })
+		s.post(s.pack(2, newSubmission(1, 'a')))
 		_, closed = s.vote(silence(0, 0))
 	})
 	withServer(t, "break", func(s *testServer) { _, stalled = s.vote(silence(fed.Period, fed.Period/2)) })
@@ -142,29 +136,25 @@ func TestTrapAStallComesAfterEveryClose(t *testing.T) {
 }
 
 // An upload comes three seconds before the deadline. The next two proposers lie. They take their
-// time, and leave out every holding. With votes to close, they would close the round without the client.
-func TestHostileProposersCannotCloseARoundBeforeItsHoldings(t *testing.T) {
+// time, and leave out every answer. With votes to close, they would close the round without the client.
+func TestHostileProposersCannotCloseARoundBeforeItsAnswers(t *testing.T) {
 	for name, isAdmitted := range map[string]bool{"an honest client": true, "a member that never gets in": false} {
 		withServer(t, name, func(s *testServer) {
 			s.vouch(true, true, 2, 3, 4, 5)
 			for time.Until(s.round.Terms.Deadline) > 3*time.Second {
 				s.log(nil)
 			}
-			sub := newSubmission(1, 'a')
-			s.HandleForward(2, s.forward(sub))
-			s.quiesce()
+			b := s.post(s.pack(2, newSubmission(1, 'a')))
 			s.log(nil) // was under way
 			for range federation.Faulty {
 				time.Sleep(1600 * time.Millisecond)
 				s.log(nil)
 			}
-			s.Do(func() {
-				if slices.Contains(s.Submitted, closeVote) {
-					s.T.Error("it voted before an honest server could propose its holdings")
-				}
-			})
+			if submitted[ledger.Close](s) != nil {
+				s.T.Error("it voted before an honest server could propose its answers")
+			}
 			if isAdmitted {
-				s.admit(sub)
+				s.log(b.passAll(), five...)
 			}
 			if got, late := s.awaitVote(silence(0, 0)); got != closeVote || late > 3*time.Second {
 				s.T.Errorf("it voted %#v, %v after the deadline", got, late)
@@ -173,10 +163,10 @@ func TestHostileProposersCannotCloseARoundBeforeItsHoldings(t *testing.T) {
 	}
 }
 
-var closeVote, stallVote ledger.Statement = ledger.Close{Round: number}, ledger.Stall{Round: number}
+var closeVote, stallVote ledger.Statement = ledger.Close{Round: number}, ledger.Close{Round: number, Absent: ledger.AllAbsent}
 
 func TestAServerVotesCloseOnlyIfFiveVouch(t *testing.T) {
-	waiting := func(s *testServer) { s.HandleForward(2, s.forward(newSubmission(1, 'a'))) }
+	waiting := func(s *testServer) { s.post(s.pack(2, newSubmission(1, 'a'))) }
 	keyless := func(s *testServer) { s.Do(func() { s.secret = nil }) }
 	for name, c := range map[string]struct {
 		happen func(*testServer)
@@ -233,49 +223,12 @@ func TestAStarvedServerDoesNotVouch(t *testing.T) {
 	}
 }
 
-// The log can run on while forwards are lost, and each lost upload is one of a client's three.
-func TestAServerThatLostUploadsDoesNotVouch(t *testing.T) {
-	for name, c := range map[string]struct {
-		peers    int32
-		from     time.Duration // before the deadline
-		admitted bool
-		want     ledger.Statement
-	}{
-		"two liars hang up":       {2, fed.Period, false, closeVote},
-		"three peers":             {3, fed.Period, false, stallVote},
-		"in the last quarter":     {3, fed.Period / 8, false, stallVote},
-		"the client got in since": {3, fed.Period, true, closeVote},
-	} {
-		withServer(t, name, func(s *testServer) {
-			p := newSubmission(1, 'a')
-			p.Body = p.Header.Claim
-			s.Upload(p.Seal(s.round.Terms.SealingKeys))
-			if c.admitted {
-				s.admit(p)
-			}
-			got, _ := s.vote(func(left time.Duration) bool {
-				if left < c.from {
-					s.Lossy.Store(c.peers)
-				}
-				return false
-			})
-			s.Do(func() {
-				early := slices.Contains(s.declined, number)
-				if got != c.want || early != (name == "three peers") {
-					s.T.Errorf("it voted %#v, and has not vouched for rounds %v", got, s.declined)
-				}
-			})
-		})
-	}
-}
-
 // A member's submission is waiting here, and servers 2 to 6 have vouched. Two liars need one honest
 // server to name the seventh in error.
 func TestAServerNamesAPeerAsAbsentOnlyAfterWaitingForIt(t *testing.T) {
 	period := fed.Period
 	for name, c := range map[string]struct {
 		first, last time.Duration // when the seventh vouches, from the deadline
-		lossy       int32
 		named       bool
 		within      time.Duration
 		stillUntil  time.Duration // if set, the log stands still from before the last quarter until so much is left
@@ -283,28 +236,18 @@ func TestAServerNamesAPeerAsAbsentOnlyAfterWaitingForIt(t *testing.T) {
 		"it is down":               {first: period, last: period, named: true, within: period / 10},
 		"it is slow":               {first: -period / 10, last: period * 4 / 10, within: period / 2},
 		"both vouch late":          {first: period / 15, last: period / 10, within: period / 5, stillUntil: period / 8},
-		"it fails after its first": {first: -period / 4, last: period, named: true, within: period * 6 / 10},
-		"it has missed forwards":   {first: -period / 4, lossy: 1, named: true, within: period / 10},
+		"it fails after its first": {first: -period / 4, last: period, named: true, within: period*2/3 + 3*time.Second},
 	} {
 		withServer(t, name, func(s *testServer) {
-			s.HandleForward(2, s.forward(newSubmission(1, 'a')))
+			s.post(s.pack(2, newSubmission(1, 'a')))
 			s.vouch(true, true, five...)
-			s.Lossy.Store(c.lossy)
 			for toTheEnd, at := range map[bool]time.Duration{false: c.first, true: c.last} {
 				time.AfterFunc(time.Until(s.round.Terms.Deadline)+at, func() { s.Feeds[7] <- &wire.Vouch{ToTheEnd: toTheEnd, Able: true} })
 			}
-			s.unseconded = true
-			absent, named := ledger.Absent{Round: number, Servers: 1 << 6}, false
 			got, late := s.awaitVote(func(left time.Duration) bool {
-				if !named && s.hasSubmitted(absent) {
-					if named = true; s.hasSubmitted(closeVote) {
-						s.T.Error("it has voted before its Absent is in the log")
-					}
-					s.log(absent, 1)
-				}
 				return c.stillUntil > 0 && silence(period*28/100, c.stillUntil)(left)
 			})
-			if got != closeVote || named != c.named || late > c.within {
+			if named := s.named != 0; got != closeVote || s.named&^(1<<6) != 0 || named != c.named || late > c.within {
 				s.T.Errorf("it voted %#v, %v after the deadline; named: %v", got, late, named)
 			}
 		})
@@ -317,83 +260,60 @@ func TestASlowClockAndAPauseGetNobodyNamedAsAbsent(t *testing.T) {
 	defer func(usual *federationtest.Federation) { fed = usual }(fed)
 	fed = federationtest.New(federationtest.Options{Seed: "stand", Tables: federation.Whole, Period: federation.LeastPeriod})
 	withServer(t, "", func(s *testServer) {
-		s.HandleForward(2, s.forward(newSubmission(1, 'a')))
+		s.post(s.pack(2, newSubmission(1, 'a')))
 		s.vouch(true, true, five...)
 		time.AfterFunc(time.Until(s.round.Terms.Deadline)+time.Second, func() { s.vouch(true, true, 7) })
-		s.unseconded = true
 		got, _ := s.awaitVote(silence(4*time.Second, 0))
-		if got != closeVote || s.hasSubmitted(ledger.Absent{Round: number, Servers: 1 << 6}) {
+		if got != closeVote || s.named != 0 {
 			s.T.Errorf("it has named the seventh, or voted %#v", got)
 		}
 	})
 }
 
-// The peer has the forward at its second try, but may have voted without it.
-func TestAForwardThatIsMadeGoodAfterTheDeadlineStaysLost(t *testing.T) {
-	withServer(t, "", func(s *testServer) {
-		s.HandleForward(2, s.forward(newSubmission(1, 'a')))
-		s.vouch(true, true, five...)
-		s.Lossy.Store(1)
-		s.unseconded = true
-		absent := ledger.Absent{Round: number, Servers: 1 << 6}
-		s.Feeds[7] <- &wire.Vouch{Able: true}
-		time.AfterFunc(time.Until(s.round.Terms.Deadline)+time.Second, func() {
-			s.Lossy.Store(0)
-			s.Feeds[7] <- &wire.Vouch{ToTheEnd: true, Able: true}
-		})
-		s.awaitVote(func(time.Duration) bool {
-			if s.hasSubmitted(absent) {
-				s.log(absent, 1)
+func TestAQueueOfHandshakesCountsOnlySoonAfterTrouble(t *testing.T) {
+	for name, c := range map[string]struct {
+		wellFor, queueEnds time.Duration // before the round's time, and before its deadline
+		want               ledger.Statement
+	}{
+		"clients are returning": {0, 0, stallVote},
+		"they have returned":    {0, fed.Period / 2, closeVote},
+		"strangers flood":       {3 * fed.Period, 0, closeVote},
+	} {
+		withServer(t, name, func(s *testServer) {
+			s.log(nil)
+			s.Backdate(c.wellFor)
+			got, _ := s.vote(func(left time.Duration) bool {
+				if left > c.queueEnds {
+					s.NoteLateHandshake()
+				}
+				return false
+			})
+			if got != c.want {
+				s.T.Errorf("it voted %#v", got)
 			}
-			return false
 		})
-		if !s.hasSubmitted(absent) {
-			s.T.Error("it has not named the peer")
-		}
-	})
+	}
 }
 
-// Beside a server that is down, two liars can leave a server's holdings out of every block.
-func TestAServerVotesOnlyOnceItsHoldingsAreInTheLog(t *testing.T) {
-	withServer(t, "", func(s *testServer) {
-		p := newSubmission(1, 'a')
-		s.HandleForward(2, s.forward(p))
-		s.Waiting.Store(1)
-		s.vouch(true, true, 2, 3, 4, 5, 6, 7)
-		got, late := s.awaitVote(func(left time.Duration) bool {
-			if left < -fed.Period/2 {
-				s.log(ledger.Holdings{Round: number, Submissions: []receipt.SubmissionID{p.submissionID()}}, 1)
+func TestTrapAServerWhoseFrontsAreDownDoesNotVouch(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, to time.Duration // before the deadline
+		want     ledger.Statement
+	}{
+		"for a moment":          {fed.Period / 2, fed.Period/2 - time.Second, closeVote},
+		"in the middle half":    {fed.Period, fed.Period / 4, stallVote},
+		"into the last quarter": {fed.Period * 2 / 5, 0, stallVote},
+	} {
+		withServer(t, name, func(s *testServer) {
+			got, _ := s.vote(func(left time.Duration) bool {
+				s.SetFrontsDown(silence(c.from, c.to)(left))
+				return false
+			})
+			if got != c.want {
+				s.T.Errorf("it voted %#v", got)
 			}
-			return false
 		})
-		if got != closeVote || late < fed.Period/2 {
-			s.T.Errorf("it voted %#v, %v after the deadline", got, late)
-		}
-	})
-}
-
-func (s *testServer) hasSubmitted(want ledger.Statement) (has bool) {
-	s.Do(func() { has = slices.Contains(s.Submitted, want) })
-	return has
-}
-
-// A seed that came by repair may be on no other honest disk, if its client was admitted beside absent servers.
-func TestAServerSaysAuditedOnlyWithItsSeedsOnDisk(t *testing.T) {
-	withServer(t, "", func(s *testServer) {
-		p := newSubmission(1, 'a')
-		s.DiskFull.Store(true)
-		s.HandleForward(2, s.forward(p))
-		s.admit(p)
-		s.close()
-		go s.round.Locked(func() { s.round.SubmitAudit(nil) })
-		for _, full := range []bool{true, false} {
-			s.DiskFull.Store(full)
-			time.Sleep(2 * time.Second)
-			if s.hasSubmitted(ledger.Audited{Round: number, Hash: sha256.Sum256(nil)}) == full {
-				s.T.Errorf("it has said Audited: %v, with its seeds on disk: %v", full, !full)
-			}
-		}
-	})
+	}
 }
 
 func TestAServerWithoutASealingKeySaysSo(t *testing.T) {
@@ -411,11 +331,181 @@ func TestAServerWithoutASealingKeySaysSo(t *testing.T) {
 // An old disk's ledger can seem caught up before any peer has been heard.
 func TestAServerRepairsWhatWasAdmittedBeforeItReachedTheTip(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
-		s.repairs = true
-		s.admit(newSubmission(1, 'a'))
+		s.admitUnseen(newSubmission(1, 'a'))
 		s.ReachedTip()
 		if !s.Repairing() {
 			s.T.Error("it lacks a seed that it may have promised, and does not say so")
 		}
 	})
+}
+
+// The log stands still from the first uploads on, and the server goes on hearing its peers.
+func TestASlowLogCostsNoRoundUnlessClientsWereKeptOut(t *testing.T) {
+	defer func(usual *federationtest.Federation) { fed = usual }(fed)
+	period := fed.Period
+	within := func(from, to time.Duration, do func(*testServer, bool)) func(*testServer, time.Duration) {
+		return func(s *testServer, left time.Duration) { do(s, silence(from, to)(left)) }
+	}
+	when := func(note func(*testServer)) func(*testServer, bool) {
+		return func(s *testServer, now bool) {
+			if now {
+				note(s)
+			}
+		}
+	}
+	nothing := func(*testServer, time.Duration) {}
+	for name, c := range map[string]struct {
+		tables federation.Tables
+		lasts  time.Duration
+		happen func(*testServer, time.Duration)
+		want   ledger.Statement
+	}{
+		"slow":                 {federation.Factored, period * 3 / 4, nothing, closeVote},
+		"whole tables":         {federation.Whole, period * 3 / 4, nothing, stallVote},
+		"for over a period":    {federation.Factored, period * 7 / 5, nothing, stallVote},
+		"a queue that ends":    {federation.Factored, period * 3 / 4, within(period, period/4, when((*testServer).NoteLateSpare)), closeVote},
+		"a queue of spares":    {federation.Factored, period * 3 / 4, within(period, 0, when((*testServer).NoteLateSpare)), stallVote},
+		"a queue of others":    {federation.Factored, period * 3 / 4, within(period, 0, when((*testServer).NoteLateHandshake)), stallVote},
+		"a queue, and no more": {federation.Factored, 0, within(period, 0, when((*testServer).NoteLateSpare)), closeVote},
+		"briefly full":         {federation.Factored, period * 3 / 4, within(period/3, period/3-time.Second, (*testServer).SetFrontsDown), stallVote},
+		"full at the end":      {federation.Factored, period * 3 / 4, within(period/8, period/16, (*testServer).SetFrontsDown), stallVote},
+		"stalled at the end":   {federation.Factored, period * 3 / 4, within(period/8, period/16, (*testServer).SetDeclining), stallVote},
+	} {
+		fed = federationtest.New(federationtest.Options{Seed: "stand", Tables: c.tables})
+		withServer(t, name, func(s *testServer) {
+			s.log(nil)
+			s.Backdate(3 * period)
+			got, _ := s.vote(func(left time.Duration) bool {
+				s.NoteInTouch(time.Now().Add(-3 * time.Second))
+				c.happen(s, left)
+				if _, stalled := s.Health(); stalled && c.want == closeVote {
+					s.T.Fatalf("it turns clients away with %v left", left)
+				}
+				for _, own := range submitted[ledger.Roster](s) { // of its contributions
+					s.Apply(own, 1)
+				}
+				from := min(c.lasts, period*9/10)
+				return silence(from, from-c.lasts)(left)
+			})
+			if got != c.want {
+				s.T.Errorf("it voted %#v", got)
+			}
+		})
+	}
+}
+
+func TestAnAuditThatGoesOnIsNotGivenUp(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		s.config.Monitor = s.Host // which does not mind giving up
+		s.restart()
+		s.log(closeVote, five...)
+		run := func(d time.Duration) bool {
+			for end := time.Now().Add(d); time.Now().Before(end); {
+				s.log(nil)
+			}
+			return submitted[ledger.GiveUp](s) != nil
+		}
+		for step := range 4 {
+			if gaveUp := run(fed.Period * 9 / 10); gaveUp != (step == 3) {
+				s.T.Errorf("after step %d, it has given up: %v", step, gaveUp)
+			}
+			s.round.Locked(func() { s.round.MarkStage("step") })
+		}
+	})
+}
+
+func TestAnEntrySaysWhetherItHasTakenAClaim(t *testing.T) {
+	useFactored(t)
+	withServer(t, "", func(s *testServer) {
+		s.upload(1, s.uploadOf(newSubmission(1, 'a')))
+		for client, want := range map[uint32]wire.Reply{1: wire.Admitted, 2: wire.Refused} {
+			conn := new(roundtest.Conn)
+			s.HandleOffer(&round.Client{Key: roundtest.ClientKey(client).Public().(ed25519.PublicKey), Conn: conn}, &wire.Offer{Round: number}, false)
+			if got := conn.Heard()[0].(*wire.UploadReply).Reply; got != want {
+				s.T.Errorf("client %d was told %v", client, got)
+			}
+		}
+	})
+}
+
+// No silence is an outage, but three blocks take nine seconds. Callers queue all the time.
+func TestTrapASwampedServerDoesNotVouch(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		got, _ := s.vote(func(left time.Duration) bool {
+			s.NoteLateSpare()
+			return left%(3*time.Second) > 400*time.Millisecond
+		})
+		if got != stallVote {
+			s.T.Errorf("it voted %#v", got)
+		}
+	})
+}
+
+// This server has no queue, but its peers may have lost callers in theirs.
+func TestTrapBesideASlowLogFiveMustVouchToTheEnd(t *testing.T) {
+	for declining, want := range map[int]ledger.Statement{2: closeVote, 3: stallVote} {
+		withServer(t, "", func(s *testServer) {
+			peers := []int{2, 3, 4, 5, 6, 7}
+			s.vouch(true, false, peers[:declining]...)
+			s.vouch(true, true, peers[declining:]...)
+			if got, _ := s.awaitVote(func(left time.Duration) bool { return left%(3*time.Second) > 400*time.Millisecond }); got != want {
+				s.T.Errorf("beside %d that decline, it voted %#v", declining, got)
+			}
+		})
+	}
+}
+
+func TestOnlyABlockAtAHealthyServerBringsAVoteToGiveUp(t *testing.T) {
+	useFactored(t)
+	for name, pass := range map[string]func(*testServer){
+		"in touch, with no block": func(s *testServer) { s.NoteInTouch(time.Now()); s.Recheck(); s.quiesce() },
+		"unable to write":         func(s *testServer) { s.OtherWriteFails.Store(true); s.log(nil) },
+	} {
+		withServer(t, name, func(s *testServer) { // whose monitor fails the test at such a vote
+			s.log(closeVote, five...)
+			began := time.Now()
+			for time.Since(began) < fed.Period/2 {
+				s.log(nil)
+			}
+			for time.Since(began) < fed.Period*5/4 {
+				pass(s)
+			}
+		})
+	}
+}
+
+func TestAnOutageCountsBeforeTheManagerHasSeenItsEnd(t *testing.T) {
+	useFactored(t)
+	// The log is silent throughout. The server is in touch with its peers at first, and then cut off.
+	silent := func(s *testServer, inTouch, cutOff time.Duration) {
+		for end := time.Now().Add(inTouch); time.Now().Before(end); s.quiesce() {
+			s.NoteInTouch(time.Now())
+		}
+		s.sleep(cutOff)
+	}
+	for name, test := range map[string]func(*testServer){
+		"it does not give up": func(s *testServer) { // or its monitor fails the test
+			s.log(closeVote, five...)
+			for end := time.Now().Add(fed.Period / 2); time.Now().Before(end); {
+				s.log(nil)
+			}
+			silent(s, fed.Period*3/4, fed.Period/2)
+			s.log(nil)
+		},
+		"it does not vouch": func(s *testServer) {
+			for time.Until(s.round.Terms.Deadline) > fed.Period/2 {
+				s.log(nil)
+			}
+			silent(s, fed.Period/3, fed.Period/2)
+			if s.log(nil); len(s.declined) == 0 {
+				s.T.Error("it has vouched")
+			}
+		},
+	} {
+		withServer(t, name, func(s *testServer) {
+			s.config.Scheduler = managerLast{s.config.Scheduler}
+			s.restart()
+			test(s)
+		})
+	}
 }

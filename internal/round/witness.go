@@ -1,10 +1,6 @@
 package round
 
 import (
-	"context"
-	"crypto/sha256"
-	"slices"
-
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -12,19 +8,19 @@ import (
 
 // Shares from two ledgers can name every sender. So a server's own ledger is not enough to release
 // a share: five servers must say that their ledgers have the same fact. Three of those are honest,
-// so if the log ever forks, at most one side goes on. See "Witnessing" in docs/protocol.md.
+// so if the log ever forks, at most one side goes on. See "Witnessing" in docs/protocol/round.md.
 
 // witness tells the peers of the close, the audit and the verdict, as this server's ledger has them.
 // It does so whether or not this server has any use for the fact.
 func (r *Round) witness() {
-	if r.Await(r.Alive, func() bool { return r.closed() && len(r.buckets) == len(r.Buckets) }) != nil {
+	if r.Await(r.Alive, func() bool { return r.closed() }) != nil {
 		return
 	}
 	// The shares come from the terms and buckets that the round began work on. If a snapshot has since
 	// taken the ledger off a fork, those are no longer the ledger's.
 	worked := ledger.View{Number: r.Number, Terms: r.Terms, Closed: r.Closed}
 	for _, b := range r.buckets {
-		worked.Buckets = append(worked.Buckets, b.Submissions)
+		worked.Buckets = append(worked.Buckets, b.Refs)
 	}
 	var closeHash [32]byte
 	r.Unlocked(func() { closeHash, _ = worked.HashFact(ledger.FactClose, ledger.Basis{Shape: r.layout.Shape}) })
@@ -72,66 +68,4 @@ func (r *Round) Witnessed(fact ledger.Fact) bool {
 		}
 	}
 	return own[fact] != [32]byte{} && alike >= federation.Quorum
-}
-
-const auditFile = "audit"
-
-// SecureAdmissions does what a server must do before it helps to make a round impossible to give up.
-// It waits while the round may repeat a post, and puts the admissions and every seed on disk.
-func (r *Round) SecureAdmissions() error {
-	held, _ := r.Lookup(slices.Concat(r.Buckets...))
-	r.awaitNoCopy(held)
-	if err := r.Alive.Err(); err != nil { // a shutdown ends that wait too
-		return err
-	}
-	if err := r.saveAdmissions(); err != nil {
-		return err
-	}
-	// A submission that was admitted beside absent servers may be on fewer honest disks than that takes.
-	return r.saveHeld(r.Alive, held)
-}
-
-// SubmitAudit tells the log the result of this server's audit, once that is on disk. With the
-// result and their seeds, any five honest servers must be able to open the tags, through any
-// restart.
-func (r *Round) SubmitAudit(result []byte) error {
-	if err := r.SecureAdmissions(); err != nil {
-		return err
-	}
-	if err := r.Write(auditFile, result); err != nil {
-		return err
-	}
-	r.auditResult, r.auditResultHash = result, sha256.Sum256(result)
-	r.Submit(ledger.Audited{Round: r.Number, Hash: r.auditResultHash})
-	return nil
-}
-
-// AwaitAudit returns the result that five servers have submitted: from this server's audit, from
-// disk, or from a peer. No share of the tags may leave before it has returned, because until then
-// the round can be given up.
-func (r *Round) AwaitAudit(ctx context.Context) (result []byte, err error) {
-	if err := r.Await(ctx, func() bool { return r.Audited() }); err != nil {
-		return nil, err
-	}
-	if hash := r.AuditHash; r.auditResultHash != hash {
-		limit := r.layout.Sum + 4*len(r.admitted)
-		result = r.fetch(ctx, auditFile, &wire.WantAudit{Round: r.Number}, limit, LieSum, func(b []byte) bool {
-			return sha256.Sum256(b) == hash
-		})
-		if result == nil {
-			return nil, ctx.Err()
-		}
-		if err := r.SubmitAudit(result); err != nil {
-			return nil, err
-		}
-	}
-	return r.auditResult, r.Await(ctx, func() bool { return r.Witnessed(ledger.FactAudit) })
-}
-
-// serveAudit gives a peer the result that five servers have submitted.
-func (r *Round) serveAudit(conn wire.Sender) error {
-	if !r.Audited() || r.auditResultHash != r.AuditHash {
-		return nil
-	}
-	return r.Send(conn, &wire.Data{Bytes: r.auditResult})
 }

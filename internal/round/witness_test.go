@@ -2,13 +2,11 @@ package round_test
 
 import (
 	"context"
-	"crypto/sha256"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -62,7 +60,9 @@ func TestTheBucketsOfTheClosingBlockAreWitnessedToo(t *testing.T) {
 		withServer(t, "", func(s *testServer) {
 			s.audit <- toPublish
 			for client := uint32(1); client <= 2; client++ {
-				s.Apply(ledger.Holdings{Round: number, Submissions: []receipt.SubmissionID{{Client: client}}}, five...)
+				b := s.pack(2, newSubmission(client, 'a'))
+				s.Apply(b.roster(), 2)
+				s.Apply(b.passAll(), five...)
 			}
 			s.close()
 			if s.witness(ledger.FactClose, five...); len(s.audit) != 0 {
@@ -86,42 +86,6 @@ func TestTrapNoTextIsOpenedUntilFiveLedgersHaveTheSameVerdict(t *testing.T) {
 		}
 		if s.witness(ledger.FactVerdict, 6); !s.texts {
 			s.T.Error("it does not open texts under a verdict that five ledgers have")
-		}
-	})
-}
-
-func TestOnlyTheAuditThatFiveHaveNamedIsTakenAndServed(t *testing.T) {
-	withServer(t, "", func(s *testServer) {
-		agreed, served := []byte("of five"), func() []wire.Message { return s.request(&wire.WantAudit{Round: number}) }
-		s.latency = time.Millisecond
-		s.close()
-		s.witness(ledger.FactClose, five...)
-		if replies := served(); replies != nil {
-			s.T.Errorf("with no audit, it sent %v", replies)
-		}
-		got := make(chan []byte, 1)
-		go s.round.Locked(func() {
-			s.round.SubmitAudit([]byte("its own"))
-			result, _ := s.round.AwaitAudit(s.round.Undecided)
-			got <- result
-		})
-		s.quiesce()
-		s.log(ledger.Audited{Round: number, Hash: sha256.Sum256(agreed)}, five...)
-		if replies := served(); replies != nil {
-			s.T.Errorf("with another audit, it sent %v", replies)
-		}
-		s.Do(func() {
-			s.replies = func(from int, _ wire.Message) []wire.Message {
-				return []wire.Message{&wire.Data{Bytes: map[int][]byte{2: []byte("false"), 3: agreed}[min(from, 3)]}}
-			}
-		})
-		s.quiesce()
-		s.WantLies("2 sum")
-		if s.witness(ledger.FactAudit, 2, 3, 4); len(got) > 0 {
-			s.T.Fatal("it goes on to the tags of a round that only four ledgers have as audited")
-		}
-		if s.witness(ledger.FactAudit, 5); len(got) == 0 || !slices.Equal(<-got, agreed) || len(served()) != 1 {
-			s.T.Errorf("it lacks the audit of five, or serves %v", served())
 		}
 	})
 }
@@ -177,13 +141,12 @@ func (c deafConn) Send(wire.Message) error { <-c.Done(); return c.Err() }
 func (c deafConn) Close() error            { c.close(); return nil }
 
 func TestAReplyThatIsNotReadOutlivesItsRoundByOnlyAPeriod(t *testing.T) {
-	for name, request := range map[string]wire.Message{
-		"a feed": &wire.Subscribe{Round: number}, "seeds": &wire.WantHeld{Round: number, Clients: []uint32{1}},
-	} {
+	for _, name := range []string{"a feed", "a batch"} {
 		withServer(t, name, func(s *testServer) {
-			p := newSubmission(1, 'a')
-			s.HandleForward(2, s.forward(p))
-			s.admit(p)
+			b := s.admit(newSubmission(1, 'a'))
+			request := map[string]wire.Message{
+				"a feed": &wire.Subscribe{Round: number}, "a batch": &wire.WantBatches{Round: number, Hashes: [][32]byte{b.Hash}},
+			}[name]
 			ctx, cancel := context.WithCancel(s.T.Context())
 			defer cancel()
 			go s.HandleRequest(s.T.Context(), 2, request, deafConn{ctx, cancel})

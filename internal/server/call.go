@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"golang.org/x/time/rate"
 
@@ -23,6 +24,22 @@ const (
 )
 
 func newBulkLimiter() *rate.Limiter { return rate.NewLimiter(bulkRate, bulkBurst) }
+
+// A replyLimiter is a bulk limiter whose burst has room for a few snapshots of the ledger. So a wiped server
+// gets one as fast as the link allows, and a liar still gets no more than bulkRate in the long run.
+type replyLimiter struct {
+	mu      sync.Mutex
+	limiter *rate.Limiter
+}
+
+func (r *replyLimiter) get(ledgerSize int) *rate.Limiter {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.limiter == nil || ledgerSize > r.limiter.Burst()/4 {
+		r.limiter = rate.NewLimiter(bulkRate, bulkBurst+8*ledgerSize)
+	}
+	return r.limiter
+}
 
 // payBulk waits until a message of size bytes may pass. The largest round is more than one burst.
 func payBulk(ctx context.Context, limiter *rate.Limiter, size int) (err error) {

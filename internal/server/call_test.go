@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -22,16 +21,19 @@ func TestTheLargestRoundCanPassBetweenServers(t *testing.T) {
 	})
 }
 
-// A server that catches up gives a peer 20 s in all, and then asks again from the start of that round.
-func TestEachOfSeveralLargestRoundsIsSentBeforeItsRequestEnds(t *testing.T) {
-	knownbug.Mark(t, "large-catch-up")
+func TestAWipedServerGetsALargeLedgerAtOnceAndALiarDoesNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := newBulkLimiter()
-		for round := range 3 {
-			began := time.Now()
-			if payBulk(t.Context(), limiter, record.MaxRound); time.Since(began) > 20*time.Second {
-				t.Fatalf("round %d is kept back for %v", round, time.Since(began))
-			}
+		r, began, size := new(replyLimiter), time.Now(), 300<<20
+		r.get(0)
+		if payBulk(t.Context(), r.get(size), 3*size); time.Since(began) > 0 {
+			t.Errorf("three copies took %v", time.Since(began))
+		}
+		for range 100 {
+			size++
+			payBulk(t.Context(), r.get(size), size)
+		}
+		if rate := 103 * float64(size) / time.Since(began).Seconds(); rate > 1.1*bulkRate {
+			t.Errorf("a liar got %.0f bytes a second", rate)
 		}
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
-// A clockKeeper compares this server's clock with the ledger's time. See "Setting the time back" in docs/protocol.md.
+// A clockKeeper compares this server's clock with the ledger's time. See "Setting the time back" in docs/protocol/ledger.md.
 type clockKeeper struct {
 	self    int
 	now     func() time.Time

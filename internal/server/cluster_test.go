@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/bits"
 	"net/http"
 	"slices"
 	"sync"
@@ -60,14 +61,14 @@ type testCluster struct {
 	released    []ledger.Signed // those that have gone on to the log
 	// intercept sees each message from one server to another, and may change or drop it.
 	intercept func(from, to int, m wire.Message) wire.Message
-	// forwards has those that have arrived, and those that intercept has dropped.
-	forwards map[forward]bool
+	// forged has the batches of [testCluster.packAs], and submitters each server's way into the log, past the cluster's delays.
+	forged     []forgedBatch
+	submitters [8]func(statement []byte)
 	// subscriptions has those that have arrived and not ended, with their connections.
 	subscriptions map[subscription]wire.Conn
 
-	// allowStalls lets servers say that they were stalled. Otherwise the cluster takes that for a
-	// vote to close, since it holds rounds up far beyond their deadlines itself. For the same reason
-	// it lets no server be named absent.
+	// allowStalls lets votes to close name absent servers. Otherwise the cluster takes the names out,
+	// since it holds rounds up far beyond their deadlines itself.
 	allowStalls atomic.Bool
 
 	// noOperators leaves it to the test to give the word. Otherwise a server that waits only for stopped ones gets it.
@@ -81,11 +82,6 @@ type testCluster struct {
 	invited uint32
 	saved   []*submission.Header // with factored tables
 	round   uint64               // the one now filling
-}
-
-type forward struct {
-	from, to int
-	header   string
 }
 
 type subscription struct {
@@ -132,8 +128,8 @@ func createClusterWith(t *testing.T, rules federation.Federation) *testCluster {
 		t.Fatal(err)
 	}
 	t.Cleanup(release)
-	net := must.Get(localnet.Create(t.TempDir(), localnet.Plan{Rules: rules, Addresses: addresses}))
-	g := &testCluster{Net: net, t: t, fed: net.Federation, round: 2, forwards: map[forward]bool{}, subscriptions: map[subscription]wire.Conn{}}
+	net := must.Get(localnet.Create(t.TempDir(), localnet.Plan{Rules: rules, Quota: federation.MaxQuota, Addresses: addresses}))
+	g := &testCluster{Net: net, t: t, fed: net.Federation, round: 2, subscriptions: map[subscription]wire.Conn{}}
 	go g.countLostTime()
 	t.Cleanup(func() {
 		g.stop(allServers...)
@@ -189,13 +185,11 @@ func (g *testCluster) start(servers ...int) {
 		config.Logger = slog.New(slog.NewTextHandler(&g.logs[n], nil))
 		config.WrapPeer = func(to int, conn wire.Conn) wire.Conn { return interceptedConn{conn, g, n, to} }
 		config.WrapSubmit = func(submit func([]byte)) func([]byte) {
+			g.update(func() { g.submitters[n] = submit })
 			return func(raw []byte) {
 				statement := must.Get(ledger.Parse(g.fed, raw))
-				if stall, ok := statement.Statement.(ledger.Stall); ok && !g.allowStalls.Load() {
-					statement.Statement = ledger.Close(stall)
-					raw = ledger.Sign(g.fed, config.Key, statement.Statement)
-				} else if absent, ok := statement.Statement.(ledger.Absent); ok && !g.allowStalls.Load() {
-					statement.Statement = ledger.Absent{Round: absent.Round, Servers: 1 << (n - 1)} // one name counts for nothing
+				if vote, ok := statement.Statement.(ledger.Close); ok && !g.allowStalls.Load() {
+					statement.Statement = ledger.Close{Round: vote.Round}
 					raw = ledger.Sign(g.fed, config.Key, statement.Statement)
 				}
 				g.update(func() {
@@ -258,6 +252,7 @@ func (g *testCluster) update(change func()) {
 	change()
 	g.heldBack = slices.DeleteFunc(g.heldBack, func(e heldStatement) bool {
 		vote, closing := e.Statement.(ledger.Close)
+		closing = closing && bits.OnesCount8(vote.Absent) <= federation.Faulty
 		_, givingUp := e.Statement.(ledger.GiveUp)
 		if closing && vote.Round >= g.closable || givingUp && !g.allowGiveUp || g.holdBack != nil && g.holdBack(e.Signed) {
 			return false
@@ -298,12 +293,8 @@ func (c interceptedConn) Send(m wire.Message) error {
 	if _, ok := m.(*wire.Done); ok {
 		maps.DeleteFunc(c.g.subscriptions, func(_ subscription, conn wire.Conn) bool { return conn == c.Conn })
 	}
-	f, forwarding := m.(*wire.Forward)
 	if c.g.intercept != nil {
 		m = c.g.intercept(c.from, c.to, m)
-	}
-	if forwarding && m == nil {
-		c.g.forwards[forward{c.from, c.to, string(f.Header)}] = true
 	}
 	c.g.mu.Unlock()
 	if m == nil {
@@ -314,10 +305,8 @@ func (c interceptedConn) Send(m wire.Message) error {
 
 func (c interceptedConn) Receive(limit int) (wire.Message, error) {
 	m, err := c.Conn.Receive(limit)
-	switch m := m.(type) {
-	case *wire.Forward:
-		c.g.update(func() { c.g.forwards[forward{c.to, c.from, string(m.Header)}] = true })
-	case *wire.Subscribe:
+	c.g.serveForged(c.from, c.to, m, c.Conn)
+	if m, ok := m.(*wire.Subscribe); ok {
 		c.g.update(func() { c.g.subscriptions[subscription{c.to, c.from, m.Round}] = c.Conn })
 	}
 	return m, err

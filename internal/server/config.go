@@ -9,8 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/shareport"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/internal/withhold"
 )
@@ -37,6 +39,8 @@ type Config struct {
 	WrapWeb    func(http.Handler) http.Handler
 	WrapKind   func(round.Kind) round.Kind
 	WrapSubmit func(submit func(statement []byte)) func(statement []byte)
+	// Found is given the founding era's empty ledger, at every start. It must do the same on all seven servers.
+	Found func(*ledger.Ledger) error
 }
 
 // Load returns the configuration of the server whose home folder is dir.
@@ -47,12 +51,13 @@ func Load(dir string) (Config, error) {
 		Logger:     slog.Default(),
 		Restart:    func() error { return errors.ErrUnsupported },
 		Now:        time.Now,
-		Listen:     net.Listen,
+		Listen:     shareport.Listen,
 		WrapPeer:   func(_ int, conn wire.Conn) wire.Conn { return conn },
 		WrapClient: func(_ ed25519.PublicKey, conn wire.Conn) wire.Conn { return conn },
 		WrapWeb:    func(h http.Handler) http.Handler { return h },
 		WrapOrder:  func(_ int, conn net.Conn) net.Conn { return conn },
 		WrapKind:   func(kind round.Kind) round.Kind { return kind },
 		WrapSubmit: func(submit func([]byte)) func([]byte) { return submit },
+		Found:      func(*ledger.Ledger) error { return nil },
 	}, err
 }

@@ -9,12 +9,13 @@
 //	server.go     a server with a seat: builds, starts and stops the rest
 //	standby.go    a server without a seat, or without its era's first ledger
 //	private.go    the operator's port (status.go, state.go)
+//	fronts.go     the fronts in other processes (fronts)
 //	web.go        the public web port
 //	peers.go      what other servers ask, and how fast they may
 //	moves.go      servers' new addresses
 //	withheld.go   withheld posts, and texts that the archive lacks
 //	handover.go   the end of an era (successor.go, snapshot.go)
-//	clientport    the clients' port
+//	clientport    the links to the fronts, which hold clients' connections
 //	replica       the ledger, and submitting to the log
 //	monitor       the operator's log, the metrics, and which peers have lied
 //	peer          the links to the other six servers

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -44,14 +45,17 @@ func TestASeatChangesHands(t *testing.T) {
 	g := createCluster(t, federation.DefaultTables)
 	var signatures atomic.Int32
 	var paused atomic.Bool // no round closes
+	var batches sync.Map   // the round of each hash
 	g.adjust = func(_ context.Context, _ int, config server.Config) server.Config {
 		config.WrapSubmit = func(submit func([]byte)) func([]byte) { // rounds run by the clock
 			return func(raw []byte) {
 				signed, _ := ledger.Parse(g.Federation, raw)
-				switch signed.Statement.(type) {
+				switch e := signed.Statement.(type) {
+				case ledger.Roster:
+					batches.Store(e.Hash(g.fed.ID(), signed.From), e.Round)
 				case ledger.SuccessionSignature:
 					signatures.Add(1)
-				case ledger.Close, ledger.Stall:
+				case ledger.Close:
 					if paused.Load() {
 						return
 					}
@@ -162,7 +166,12 @@ func TestASeatChangesHands(t *testing.T) {
 			}
 		}
 	}
-	old := &wire.WantHeld{Round: began - 1, Clients: []uint32{0xffffff03}}
+	old := &wire.WantBatches{Round: began - 1}
+	for hash, round := range batches.Range {
+		if round == old.Round && len(old.Hashes) < wire.MaxWanted {
+			old.Hashes = append(old.Hashes, hash.([32]byte))
+		}
+	}
 	if n, admitted := replies(1, newcomer.Key, old); n > 0 || !admitted {
 		t.Errorf("the newcomer: admitted %v, and was served %d", admitted, n)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/batch"
 	"github.com/lanternwall/lanternwall/internal/factored"
 	"github.com/lanternwall/lanternwall/internal/factored/gf"
 	revealing "github.com/lanternwall/lanternwall/internal/factored/reveal"
@@ -18,12 +19,10 @@ import (
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/factored/tally"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -32,8 +31,7 @@ import (
 // A factoredCluster is a cluster with factored tables. It notes every share that a server releases.
 type factoredCluster struct {
 	*testCluster
-	released   map[shareID][]byte
-	submitters [8]func(statement []byte) // each server's way into the log, past the cluster's delays
+	released map[shareID][]byte
 	// alterShare may change or drop a share, on its way to one server.
 	alterShare func(from, to, step int, share []byte) []byte
 }
@@ -108,12 +106,7 @@ func startFactoredCluster(t *testing.T) *factoredCluster {
 		}
 		return &wire.Share{Step: s.Step, Bytes: altered}
 	}
-	g.adjust = func(_ context.Context, n int, config server.Config) server.Config {
-		wrap := config.WrapSubmit
-		config.WrapSubmit = func(submit func([]byte)) func([]byte) {
-			g.update(func() { g.submitters[n] = submit })
-			return wrap(submit)
-		}
+	g.adjust = func(_ context.Context, _ int, config server.Config) server.Config {
 		config.WrapKind = func(round.Kind) round.Kind { return widenedAbove(1) }
 		return config
 	}
@@ -301,13 +294,14 @@ func TestTrapNothingIsOpenedWithoutThreeContributions(t *testing.T) {
 	slowtest.Mark(t)
 	g := startFactoredCluster(t)
 	next, recordShares := g.round+2, g.intercept // no server has begun on that round
+	isContribution := func(item batch.Item) bool { _, ok := submission.ContributorOf(item.Client); return ok }
 	g.update(func() {
 		g.intercept = func(from, to int, m wire.Message) wire.Message {
-			if f, ok := m.(*wire.Forward); ok {
-				h := must.Get(submission.ParseHeader(f.Header))
-				if server, ok := receipt.ContributorOf(h.Client); ok && server <= 5 && h.Round == next {
-					return nil
-				}
+			if b, ok := m.(*wire.Batch); ok && from <= 5 && slices.ContainsFunc(g.statements, func(s ledger.Signed) bool {
+				e, _ := s.Statement.(ledger.Roster)
+				return e.Round == next && slices.ContainsFunc(e.Items, isContribution) && e.Hash(g.fed.ID(), from) == b.Hash
+			}) {
+				return leaveOut(from, to, m, to)
 			}
 			return recordShares(from, to, m)
 		}
@@ -316,7 +310,7 @@ func TestTrapNothingIsOpenedWithoutThreeContributions(t *testing.T) {
 	g.finishRound()
 	s := g.enrol()
 	sub := s.build("among liars", nil)
-	s.signers(s.deliver(1, sub), sub)
+	s.receipts(s.deliver(6, sub), sub)
 	if round := g.finishRound(); round.Outcome != record.TooFew || len(g.releasers(factored.StepCoin)) > 0 {
 		t.Errorf("the round is %v, and %v gave shares of its coin", round.Outcome, g.releasers(factored.StepCoin))
 	}
@@ -547,7 +541,7 @@ func TestTrapTextsNeedOnlyTheSumAndTheSeeds(t *testing.T) {
 	g.submitMalformed()
 	g.submit("decided")
 	g.waitUntil("servers 4 and 5 have the contributions", func() bool {
-		return len(submitted(g.testCluster, func(e ledger.Holdings) bool { return e.Round == g.round })) == 7
+		return len(submitted(g.testCluster, func(e ledger.Answers) bool { return e.Round == g.round })) == 7
 	})
 	g.stop(4, 5)
 	g.update(func() {

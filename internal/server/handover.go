@@ -17,7 +17,7 @@ import (
 // gone on to a later era.
 const pollAfterStall = 3 * time.Second
 
-// A handover ends an era at a server that has a seat in it. See "Eras" in docs/protocol.md.
+// A handover ends an era at a server that has a seat in it. See "Eras" in docs/protocol/federation.md.
 type handover struct {
 	fed       *federation.Federation
 	key       *federation.ServerKey

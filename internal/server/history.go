@@ -26,7 +26,7 @@ import (
 const warnTimeout = 3 * time.Second
 
 // A historyGuard compares this server's bulletin with the heads that peers and clients show it. It
-// acts only on five signatures. See "Two histories" in docs/protocol.md.
+// acts only on five signatures. See "Two histories" in docs/protocol/recovery.md.
 type historyGuard struct {
 	fed     *federation.Federation
 	archive *archive.Archive
@@ -129,7 +129,7 @@ func (g *historyGuard) behind() bool {
 // callLog is order.Config.Request. It first exchanges heads, unless that was done within a period.
 // So the log takes no snapshot from a peer whose bulletin contradicts ours.
 func (g *historyGuard) callLog(ctx context.Context, to int, request []byte) ([]byte, error) {
-	if last := g.compared[to-1].Load(); last == nil || time.Since(*last) > g.fed.Period {
+	if last := g.compared[to-1].Load(); last == nil || time.Since(*last) > g.fed.Pace() {
 		theirs, err := callOnce[*wire.Head](ctx, g.links, to, g.newest(), 0)
 		if err == nil {
 			err = g.hear(theirs)

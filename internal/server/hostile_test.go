@@ -2,12 +2,11 @@ package server_test
 
 import (
 	"bytes"
-	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -74,29 +73,20 @@ func testFeedThatRepeatsItselfIsCutOff(t *testing.T, g *testCluster) {
 	wantPosts(t, g.waitPublished(number), "heard once")
 }
 
-// A slower machine only makes the bound easier to keep.
-func TestFloodOfBadPartsIsCheckedNoFasterThanClientsCouldSendThem(t *testing.T) {
+func TestAFloodOfBadBatchesIsCheckedOnceForEachClient(t *testing.T) {
 	slowtest.Mark(t)
 	g := startCluster(t, federation.Whole)
 	s := g.enrol()
 	sub := s.build("past the flood", nil)
-	card, began := g.fed.Server(1), time.Now()
-	conn := must.Get(wire.Dial(t.Context(), nil, card.PeerAddress, g.Secrets.Key(7).Identity, card.Identity))
-	defer conn.Close()
-	go func() {
-		for conn.Send(&wire.Forward{Header: sub.Header.Bytes(), Packet: sub.Packets[0]}) == nil {
-		}
-	}()
-	var rejected float64
-	g.waitUntil("the flood is under way", func() bool {
-		_, value, _ := strings.Cut(string(g.getPrivate(1, "/metrics")), "\nlanternwall_rejected_parts_total ")
-		fmt.Sscan(value, &rejected)
-		return rejected > 100
-	})
-	const perPeriod = 64 + 3 // for one client
-	if most := 2 * perPeriod * (1 + time.Since(began).Seconds()/g.fed.Period.Seconds()); rejected > most {
-		t.Errorf("%v parts were checked in %v", rejected, time.Since(began))
+	for i := range 200 {
+		bad := *sub
+		bad.MACs = submission.MACs{{byte(i)}}
+		g.packAs(7, &bad)
 	}
+	g.waitUntil("the flood is under way", func() bool { return g.rejectedParts(1) > 0 })
 	s.save(2, sub)
 	wantPosts(t, g.finishRound(), "past the flood")
+	if rejected := g.rejectedParts(1); rejected > 1 {
+		t.Errorf("%v were checked", rejected)
+	}
 }

@@ -48,7 +48,7 @@ func idleServer(t *testing.T) (*seatedServer, *federationtest.Federation) {
 func linksToFakePeer(t *testing.T, fed *federationtest.Federation, handler peer.Handler) *peer.Links {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	links := func(self int) *peer.Links {
-		config := peer.Config{Self: self, Key: fed.Key(self).Identity, MaxRequest: wire.MaxControlMessage, MaxConnAge: time.Hour,
+		config := peer.Config{Self: self, Key: fed.Key(self).Identity, MaxConnAge: time.Hour,
 			Locate: func(int) string { return listener.Addr().String() },
 			Meter:  func(c net.Conn) net.Conn { return c }, Wrap: func(_ int, c wire.Conn) wire.Conn { return c }}
 		for i, card := range fed.Servers {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
@@ -17,7 +16,7 @@ func TestARunningServerOutlivesTheDeletionOfItsKeysFolder(t *testing.T) {
 	slowtest.Mark(t)
 	g := startCluster(t, federation.DefaultTables)
 	must.Get(0, os.RemoveAll(filepath.Join(g.dataDir(1), "keys")))
-	for g.round < round.KeyRotationRounds+3 {
+	for g.round < 13 { // a key lasts ten rounds
 		g.finishRound()
 	}
 	g.waitBlocks(1, 20)

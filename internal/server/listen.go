@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/shareport"
 )
 
 // A port is a TCP port for [listen] to open.
@@ -25,7 +26,11 @@ func listen(openPort func(network, address string) (net.Listener, error), ports 
 		}
 	}
 	for _, p := range ports {
-		if *p.listener, err = openPort("tcp", p.address); err != nil {
+		network := "tcp"
+		if p.name == "clients" || p.name == "web" { // which fronts may share
+			network = shareport.Owned
+		}
+		if *p.listener, err = openPort(network, p.address); err != nil {
 			closeAll()
 			advice := "stop what is using it"
 			if errors.Is(err, os.ErrPermission) {

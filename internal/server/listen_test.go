@@ -4,11 +4,13 @@ import (
 	"net"
 	"strings"
 	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/sys/shareport"
 )
 
 func TestAnAddressOfAnotherMachineIsNotCalledBusy(t *testing.T) {
 	var l net.Listener
-	closeAll, err := listen(net.Listen, port{"web", "192.0.2.1:7404", &l})
+	closeAll, err := listen(shareport.Listen, port{"web", "192.0.2.1:7404", &l})
 	if err == nil {
 		closeAll()
 		t.Skip("this machine may listen at any address")

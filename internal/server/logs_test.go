@@ -41,8 +41,8 @@ func TestNothingKeptHasAClientsAddress(t *testing.T) {
 	good, bad := g.enrol(), g.enrol()
 	good.save(1, good.build("a post", nil))
 	bad.save(1, bad.malformed())
-	g.dial(1, good.key).Send(&wire.Packets{Sealed: [][]byte{[]byte("out of turn")}})
-	g.dial(1, good.key).Send(&wire.Offer{Header: []byte("no header")})
+	g.dial(1, good.key).Send(&wire.Body{Bytes: []byte("out of turn")})
+	g.dial(1, good.key).Send(&wire.Upload{Round: g.round, Claim: []byte("no claim")})
 	for _, port := range []localnet.Port{localnet.Clients, localnet.Peers, localnet.Web, localnet.Private} {
 		to := g.Addresses.Local(1, port)
 		if conn, err := wire.Dial(t.Context(), g.dialWith, to, good.key, g.fed.Server(1).Identity); err == nil {

@@ -36,7 +36,7 @@ func TestARemovedMembersAdmittedPostComesOut(t *testing.T) {
 	}
 	g.waitUntil("it has carried", func() bool { return len(g.status(1).Removed) == 1 })
 	wantPosts(t, g.finishRound(), "admitted before the vote")
-	if _, reply := s.upload(1, s.build("after it", nil)); reply != wire.Refused {
+	if _, reply := s.upload(1, withoutDealing(s.build("after it", nil))); reply != wire.Refused {
 		t.Errorf("the next round answers %d", reply)
 	}
 

@@ -21,7 +21,7 @@ const (
 )
 
 // addressUpdater announces this server's new addresses, and learns those of the other servers.
-// See "Moving" in docs/protocol.md.
+// See "Moving" in docs/protocol/federation.md.
 type addressUpdater struct {
 	fed       *federation.Federation // as it was when the server started
 	self      int

@@ -1,15 +1,12 @@
 package server
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
@@ -44,7 +41,7 @@ func TestAPeersDownloadsArePaced(t *testing.T) {
 				t.Errorf("%T: a peer was sent %d MB in 10 s", request, n)
 			}
 			began := time.Now()
-			throttledConn{discardConn{}, t.Context(), h.limits[1].replyBytes}.Send(&wire.Data{Bytes: make([]byte, 1000)})
+			throttledConn{discardConn{}, t.Context(), h.limits[1].replyBytes.get(0)}.Send(&wire.Data{Bytes: make([]byte, 1000)})
 			h.handle(t.Context(), 3, request, discardConn{})
 			if time.Since(began) > 0 {
 				t.Errorf("%T: a report, or another peer, was kept waiting", request)
@@ -53,37 +50,22 @@ func TestAPeersDownloadsArePaced(t *testing.T) {
 	}
 }
 
-// The server has only just started, and has learned of the members since the peer's first forward.
-func TestAPeerMayForwardForThreeRoundsAtOnceAndNoMore(t *testing.T) {
-	const members = 200
-	s, fed := idleServer(t)
-	var enrolments []federation.Enrolment
-	for i := range uint32(members) {
-		enrolments = append(enrolments, fed.Invite(1+i).Enrol(federation.NewNewsroomKey()))
-	}
-	enrolled := ledger.New(fed.Federation)
-	enrolled.Apply(time.Now(), []ledger.Signed{{From: 1, Statement: ledger.Enrol{Enrolments: enrolments}}})
-	synctest.Test(t, func(t *testing.T) {
-		h := s.peerHandler(nil)
-		ctx, cancel := context.WithTimeout(t.Context(), 2*fed.Period)
-		defer cancel()
-		timeToForward := func(from, forwards int) time.Duration {
-			began := time.Now()
-			for range forwards {
-				h.handle(ctx, from, new(wire.Forward), discardConn{})
+func TestAPeersFetchesArePacedApartFromItsOtherRequests(t *testing.T) {
+	s, _ := idleServer(t)
+	for _, request := range []wire.Message{&wire.WantBatches{}, &wire.WantRoots{}, &wire.WantFragments{}} {
+		synctest.Test(t, func(t *testing.T) {
+			h := s.peerHandler(nil)
+			if n := callsInTenSeconds(10_000, func() { h.handle(t.Context(), 2, request, discardConn{}) }); n < 6900 || n > 7100 {
+				t.Errorf("%T: %d were read in 10 s", request, n)
 			}
-			return time.Since(began)
-		}
-		timeToForward(2, spareForwards)
-		s.replica.StartFrom(enrolled)
-		if took := timeToForward(2, 3*members); took > 0 {
-			t.Errorf("what an honest entry can send at once took %v", took)
-		}
-		if took := timeToForward(2, 3*members+spareForwards); took.Round(time.Second) != fed.Period {
-			t.Errorf("as much again took %v", took)
-		}
-		if timeToForward(3, 3*members) > 0 {
-			t.Error("another peer was kept waiting")
-		}
-	})
+			began := time.Now()
+			for range 100 {
+				h.handle(t.Context(), 2, &wire.WantGaps{}, discardConn{})
+				h.handle(t.Context(), 3, request, discardConn{})
+			}
+			if time.Since(began) > 0 {
+				t.Errorf("%T: another request, or another peer, was kept waiting", request)
+			}
+		})
+	}
 }

@@ -91,7 +91,7 @@ func (s factoredDriver) oracle(p *roundResult) oracle {
 	coin := tally.Coin(open(factored.StepCoin, func(i int) []byte {
 		rounds[i] = &tally.Round{Federation: s.id, Number: f.number, Shape: table.Standard, Server: i + 1}
 		for _, u := range clients {
-			rounds[i].Clients.Append(u.Header.Claim, s.keysOf(u, i+1))
+			rounds[i].Clients = append(rounds[i].Clients, &tally.Client{Claim: u.Header.Claim, Keys: s.keysOf(u, i+1)})
 		}
 		for _, u := range contributions {
 			rounds[i].Contributions = append(rounds[i].Contributions, s.keysOf(u, i+1))
@@ -161,7 +161,7 @@ func (s factoredDriver) keysOf(u *recordedUpload, server int) (keys share.Keys) 
 // privacyWidensAbove lets the usual four posts be widened, and fewer not.
 const privacyWidensAbove = 3
 
-// A tappedKind notes the buckets of server 2. Contributions get no receipts, so nothing else shows their order.
+// A tappedKind notes the buckets of server 2. Nothing else shows their order.
 type tappedKind struct {
 	round.Kind
 	r      *recording
@@ -178,27 +178,19 @@ func (k tappedKind) NewTable(r *round.Round) round.Table {
 	return tappedTable{k.Kind.NewTable(r), k, r.Number}
 }
 
-func (t tappedTable) Prepare(b *round.Bucket) bool {
+func (t tappedTable) Prepare(b *round.Bucket, held []submission.Held) bool {
 	if t.server == 2 {
 		t.r.lock.Lock()
 		t.r.buckets[t.number] = grow(t.r.buckets[t.number], b.Index)
-		t.r.buckets[t.number][b.Index] = b.Submissions
+		t.r.buckets[t.number][b.Index] = b.Refs
 		t.r.lock.Unlock()
 	}
-	return t.Table.Prepare(b)
+	return t.Table.Prepare(b, held)
 }
 
 // contributors returns the contributions that a round admitted, in order.
-func (s factoredDriver) contributors(number uint64) (admitted []*recordedUpload) {
-	sent := s.contributionsTo(number)
-	s.lock.Lock()
-	defer s.lock.Unlock()
-	for _, id := range slices.Concat(s.buckets[number]...) {
-		if i := slices.IndexFunc(sent, func(u *recordedUpload) bool { return u.member() == id }); i >= 0 {
-			admitted = append(admitted, sent[i])
-		}
-	}
-	return admitted
+func (s factoredDriver) contributors(number uint64) []*recordedUpload {
+	return slices.DeleteFunc(slices.Concat(s.admittedOf(number, s.contributions)...), func(u *recordedUpload) bool { return u == nil })
 }
 
 // allows also demands that the log had been given five votes when a share of a reveal was heard,

@@ -3,7 +3,6 @@ package server_test
 import (
 	"context"
 	"crypto/ed25519"
-	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,7 +17,6 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/trace"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -127,6 +125,7 @@ type privacyHarness struct {
 	crowd       []*client.Client
 	stopClients func()
 	kinds       atomic.Pointer[[]string] // of treachery, beside prying
+	only        atomic.Pointer[[]uint32] // unless nil, the clients whose uploads get through unspoiled
 	posts       int
 }
 
@@ -134,7 +133,7 @@ type scenario struct {
 	name      string
 	kinds     []string
 	posters   int                      // how many clients have a post waiting; the capacity if zero
-	oneBucket bool                     // the log hears of all holdings at once
+	oneBucket bool                     // the log hears of all answers at once
 	thin      bool                     // the network lets only two clients in
 	unaudited bool                     // the log does not hear that the audit has ended
 	holdBack  func(ledger.Signed) bool // further statements to keep from the log
@@ -153,8 +152,11 @@ func newPrivacyHarness(t *testing.T, tables federation.Tables) *privacyHarness {
 	}
 	g.adjust = func(ctx context.Context, n int, config server.Config) server.Config {
 		config = s.tap(n, config)
-		if tables == federation.Factored {
-			config.WrapKind = func(round.Kind) round.Kind { return tappedKind{widenedAbove(privacyWidensAbove), s.recording, n} }
+		config.WrapKind = func(kind round.Kind) round.Kind {
+			if tables == federation.Factored {
+				kind = widenedAbove(privacyWidensAbove)
+			}
+			return tappedKind{kind, s.recording, n}
 		}
 		if slices.Contains(hostile, n) {
 			config = traitor.Wrap(ctx, config, plot)
@@ -168,7 +170,7 @@ func newPrivacyHarness(t *testing.T, tables federation.Tables) *privacyHarness {
 
 // startClients starts n real clients.
 func (s *privacyHarness) startClients(n int) {
-	ctx, cancel := context.WithCancel(trace.With(s.t.Context(), &trace.Hooks{Conn: s.watch}))
+	ctx, cancel := context.WithCancel(trace.With(s.t.Context(), &trace.Hooks{Conn: s.clientConn}))
 	var running sync.WaitGroup
 	s.stopClients = func() { cancel(); running.Wait() }
 	s.t.Cleanup(s.stopClients)
@@ -184,6 +186,28 @@ func (s *privacyHarness) startClients(n int) {
 	}
 }
 
+// A thinningConn spoils the MACs of a client that the network does not let in.
+type thinningConn struct {
+	wire.Conn
+	letIn func() bool
+}
+
+func (c thinningConn) Send(m wire.Message) error {
+	if upload, ok := m.(*wire.Upload); ok && !c.letIn() {
+		spoiled := *upload
+		spoiled.MACs, m = submission.MACs{}, &spoiled
+	}
+	return c.Conn.Send(m)
+}
+
+func (s *privacyHarness) clientConn(_ int, _ ed25519.PrivateKey, conn wire.Conn) wire.Conn {
+	number := new(atomic.Uint32)
+	return s.watch(number, thinningConn{conn, func() bool {
+		only := s.only.Load()
+		return only == nil || slices.Contains(*only, number.Load())
+	}})
+}
+
 // enrolAccomplice enrols a client that works for the traitors.
 func (s *privacyHarness) enrolAccomplice() *manualClient {
 	recruit := s.enrol()
@@ -193,7 +217,7 @@ func (s *privacyHarness) enrolAccomplice() *manualClient {
 
 // send has an accomplice upload through a traitor.
 func (s *privacyHarness) send(by *manualClient, sub *submission.Submission, malformed bool) *recordedUpload {
-	u := &recordedUpload{Submission: sub, key: by.key, accomplice: true, malformed: malformed}
+	u := &recordedUpload{Submission: sub, accomplice: true, malformed: malformed}
 	s.add(u)
 	by.upload(hostile[0], sub)
 	return u
@@ -203,19 +227,9 @@ func (s *privacyHarness) submitMalformed() { s.kind.attack(s.enrolAccomplice(), 
 
 func (s *privacyHarness) runScenario(sc scenario) {
 	s.kinds.Store(&sc.kinds)
-	s.update(func() {
-		s.intercept = nil
-		if sc.thin {
-			s.intercept = func(_, _ int, m wire.Message) wire.Message {
-				if f, ok := m.(*wire.Forward); ok {
-					if h := must.Get(submission.ParseHeader(f.Header)); !isContribution(h) && h.Client != s.crowd[0].Status().Number && h.Client != s.crowd[1].Status().Number {
-						return nil
-					}
-				}
-				return m
-			}
-		}
-	})
+	if s.only.Store(nil); sc.thin {
+		s.only.Store(&[]uint32{s.crowd[0].Status().Number, s.crowd[1].Status().Number})
+	}
 	s.waitUntil("the scenario has had its effect: "+sc.name, func() bool {
 		for _, c := range s.crowd[:max(sc.posters, s.fed.Capacity)] {
 			if len(c.Waiting()) < 2 {
@@ -240,9 +254,9 @@ func (s *privacyHarness) runRound(sc scenario) *roundResult {
 	terms, number := s.terms(), s.round
 	holdBackFrom := func(from uint64) func(ledger.Signed) bool {
 		return func(e ledger.Signed) bool {
-			h, holdings := e.Statement.(ledger.Holdings)
+			h, answers := e.Statement.(ledger.Answers)
 			_, audited := e.Statement.(ledger.Audited)
-			return isVote(e) || audited && sc.unaudited || holdings && sc.oneBucket && h.Round >= from || sc.holdBack != nil && sc.holdBack(e)
+			return isVote(e) || audited && sc.unaudited || answers && sc.oneBucket && h.Round >= from || sc.holdBack != nil && sc.holdBack(e)
 		}
 	}
 	s.update(func() { s.holdBack = holdBackFrom(number) })
@@ -323,35 +337,25 @@ func (s *privacyHarness) awaitVotes(round uint64, servers ...int) {
 	})
 }
 
-// findBuckets finds out from receipts, which five servers sign, who is where in a
-// closed round.
+// findBuckets returns who is where in a round that server 2 has audited.
 func (s *privacyHarness) findBuckets(round uint64) (buckets [][]*recordedUpload) {
+	uploads := map[[32]byte]*recordedUpload{}
 	for _, u := range s.uploadsTo(round) {
-		var proof *receipt.Receipt
-		s.waitUntil("a server says whether a client is in", func() bool {
-			conn, reply := (&manualClient{g: s.testCluster, key: u.key}).upload(2, u.Submission)
-			defer conn.Close()
-			// The client itself may ask too, and so take the receipt.
-			conn.SetReadDeadline(time.Now().Add(time.Second))
-			for reply == wire.Admitted {
-				m, err := conn.Receive(wire.MaxControlMessage)
-				if err != nil {
-					return false
-				}
-				if m, ok := m.(*wire.Receipt); ok {
-					proof = must.Get(receipt.Parse(m.Bytes))
-					break
-				}
-			}
-			return true
-		})
-		if proof != nil {
-			must.Get(proof.Verify(s.fed, round, u.member()))
-			b, position := int(binary.BigEndian.Uint32(proof.Bytes()[1:])), int(proof.Bytes()[5])
-			buckets = grow(buckets, b)
-			buckets[b] = grow(buckets[b], position)
-			buckets[b][position] = u
+		uploads[u.Header.Hash()] = u
+	}
+	return s.admittedOf(round, uploads)
+}
+
+// admittedOf returns a round's buckets, with nil for each claim whose hash is not in uploads.
+func (s *privacyHarness) admittedOf(round uint64, uploads map[[32]byte]*recordedUpload) (buckets [][]*recordedUpload) {
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	for _, refs := range s.buckets[round] {
+		var bucket []*recordedUpload
+		for _, ref := range refs {
+			bucket = append(bucket, uploads[s.batches[ref.Batch].ClaimHash(int(ref.Place))])
 		}
+		buckets = append(buckets, bucket)
 	}
 	return buckets
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lanternwall/lanternwall/drill/traitor"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/audit"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
@@ -59,13 +58,14 @@ func (w wholeDriver) attack(by *manualClient, malformed bool) { w.submit(by, w.s
 
 func (w wholeDriver) submit(by *manualClient, e table.Item, malformed bool) {
 	d := w.scheme(w.round, w.terms()).NewDraft(by.id)
+	d.Deal(by.key, submission.Life(w.fed.Period))
 	d.Claim(e)
 	d.Encrypt(e)
 	d.Commit()
 	if malformed {
 		corruptCiphertext(d)
 	}
-	d.Sign(by.key)
+	d.Finish()
 	w.items[w.send(by, d.Seal(w.terms().SealingKeys), malformed)] = e
 }
 
@@ -180,7 +180,10 @@ func (w wholeDriver) oracle(round *roundResult) oracle {
 	scheme := w.scheme(round.record.Number, round.terms)
 	p, shape := &wholeOracle{roundResult: round, scheme: scheme, items: w.items}, scheme.Shape
 	if len(p.buckets) > 0 {
-		p.allowAudit()
+		w.lock.Lock()
+		refs := w.recording.buckets[round.record.Number]
+		w.lock.Unlock()
+		p.allowAudit(refs)
 	}
 
 	p.ciphertext = p.sum(p.participants)
@@ -206,7 +209,7 @@ func (p *wholeOracle) minus(pad field.Vector) field.Vector {
 }
 
 // allowAudit computes the allowed shares up to the end of the search.
-func (p *wholeOracle) allowAudit() {
+func (p *wholeOracle) allowAudit(refs [][]submission.Ref) {
 	claims := func(n int, uploads []*recordedUpload) (claims []audit.ClaimShare) {
 		for _, held := range heldBy(n, uploads) {
 			claims = append(claims, upload.ClaimShare(n, held))
@@ -219,13 +222,7 @@ func (p *wholeOracle) allowAudit() {
 		audit.AddCoins(coin, claims(n, all))
 		return coin
 	})
-	members := make([][]receipt.SubmissionID, len(p.buckets))
-	for b, bucket := range p.buckets {
-		for _, u := range bucket {
-			members[b] = append(members[b], u.member())
-		}
-	}
-	challenge := audit.NewChallenge(p.scheme, secretOf(p.allowed[tally.Coin]), members)
+	challenge := audit.NewChallenge(p.scheme, secretOf(p.allowed[tally.Coin]), refs)
 	p.allowed[tally.Claims] = eachServer(func(n int) field.Vector {
 		blinded := make(field.Vector, len(all)*audit.BlindedElements)
 		challenge.Blind(blinded, claims(n, all))

@@ -8,8 +8,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/batch"
+	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -22,6 +23,7 @@ import (
 type recording struct {
 	id          [32]byte
 	kind        kindDriver
+	format      func(round uint64) batch.Format
 	logged      func() []ledger.Signed                  // all that the log has been given so far
 	accomplices sync.Map                                // their public keys
 	secrets     [8]map[string]*submission.SealingSecret // of each server
@@ -29,11 +31,19 @@ type recording struct {
 
 	lock          sync.Mutex
 	uploads       []*recordedUpload
-	contributions map[string]submission.Submission // by header, with the packets seen so far
-	bytes         map[string]bool                  // every message and file
-	packets       map[[2]string]bool
+	contributions map[[32]byte]*recordedUpload // by their claim's hash
+	dealings      map[submission.Name]*recordedDealing
+	batches       map[[32]byte]*batch.Batch
+	bytes         map[string]bool // every message and file
+	packets       map[string]bool // that the traitors have seen
 	shares        []receivedShare
-	buckets       map[uint64][][]receipt.SubmissionID // of rounds of factored tables, as server 2 has them
+	buckets       map[uint64][][]submission.Ref // as server 2 has them
+}
+
+// A recordedDealing has the packets that anyone has been sent so far.
+type recordedDealing struct {
+	*submission.Dealing
+	packets [submission.Servers][]byte
 }
 
 type receivedShare struct {
@@ -46,20 +56,21 @@ type receivedShare struct {
 // A recordedUpload is a submission that some client uploaded.
 type recordedUpload struct {
 	*submission.Submission
-	key        ed25519.PrivateKey
 	accomplice bool
 	malformed  bool
-	seeds      map[submission.Pair]submission.Seed // filled by unseal
-}
 
-func (u *recordedUpload) member() receipt.SubmissionID {
-	return receipt.SubmissionID{Client: u.Header.Client, Header: u.Header.Hash()}
+	// Filled by unseal.
+	seeds      map[submission.Pair]submission.Seed
+	firstRoots submission.Roots // of its dealing
 }
 
 func newRecording(g *testCluster) *recording {
-	r := &recording{id: g.fed.ID(), logged: g.logged, contributions: map[string]submission.Submission{},
-		rounds: map[uint64]*roundResult{}, bytes: map[string]bool{}, packets: map[[2]string]bool{},
-		buckets: map[uint64][][]receipt.SubmissionID{}}
+	r := &recording{id: g.fed.ID(), logged: g.logged, contributions: map[[32]byte]*recordedUpload{},
+		dealings: map[submission.Name]*recordedDealing{}, batches: map[[32]byte]*batch.Batch{},
+		rounds: map[uint64]*roundResult{}, bytes: map[string]bool{}, packets: map[string]bool{},
+		buckets: map[uint64][][]submission.Ref{}}
+	claim, _ := encoder.For(g.fed, 0, record.Terms{Capacity: g.fed.Capacity}).Sizes()
+	r.format = func(round uint64) batch.Format { return g.batchFormat(round, claim) }
 	for n := range r.secrets {
 		r.secrets[n] = map[string]*submission.SealingSecret{}
 	}
@@ -77,35 +88,30 @@ func (c tappedConn) Send(m wire.Message) error { c.sent(m); return c.Conn.Send(m
 func (c tappedConn) Receive(limit int) (wire.Message, error) {
 	m, err := c.Conn.Receive(limit)
 	if err == nil {
-		// The server may reuse a message's vectors, so the recording gets a copy.
-		var encoded bytes.Buffer
-		wire.Write(&encoded, m)
-		c.received(must.Get(wire.Read(&encoded, limit)))
+		c.received(clone(m)) // the server may reuse a message's vectors
 	}
 	return m, err
+}
+
+func clone(m wire.Message) wire.Message {
+	var encoded bytes.Buffer
+	wire.Write(&encoded, m)
+	return must.Get(wire.Read(&encoded, encoded.Len()))
 }
 
 // tap records what server n receives if it is hostile, and what it tells accomplices.
 func (r *recording) tap(n int, config server.Config) server.Config {
 	isHostile, network := slices.Contains(hostile, n), config.WrapPeer
-	inner := func(peer int, conn wire.Conn) wire.Conn { return contributionRecorder{network(peer, conn), r, peer} }
+	inner := func(peer int, conn wire.Conn) wire.Conn { return r.noteBatches(n, peer, network(peer, conn)) }
 	config.WrapPeer = inner
 	config.WrapClient = func(key ed25519.PublicKey, conn wire.Conn) wire.Conn {
-		var header []byte
-		var repeats submission.PacketCache
 		return tappedConn{conn, func(m wire.Message) {
 			if _, ok := r.accomplices.Load(string(key)); ok {
-				r.record(0, n, nil, m)
+				r.record(0, n, m)
 			}
 		}, func(m wire.Message) {
-			if offer, ok := m.(*wire.Offer); ok {
-				header = offer.Header
-			}
-			if packets, ok := m.(*wire.Packets); ok {
-				m = &wire.Packets{Sealed: restore(&repeats, packets)}
-			}
 			if isHostile {
-				r.record(0, 0, header, m)
+				r.record(0, 0, m)
 			}
 		}}
 	}
@@ -119,43 +125,53 @@ func (r *recording) tap(n int, config server.Config) server.Config {
 				case *wire.WantProducts:
 					round.Store(m.Round)
 				}
-			}, func(m wire.Message) { r.record(round.Load(), peer, nil, m) }}
+			}, func(m wire.Message) { r.record(round.Load(), peer, m) }}
 		}
 	}
 	return config
 }
 
-// A contributionRecorder notes the packets of servers' contributions, for the oracle.
-type contributionRecorder struct {
-	wire.Conn
-	r    *recording
-	peer int
-}
-
-func (c contributionRecorder) Send(m wire.Message) error {
-	if f, ok := m.(*wire.Forward); ok {
-		if h, err := submission.ParseHeader(f.Header); err == nil && isContribution(h) {
-			c.r.lock.Lock()
-			sub := c.r.contributions[string(f.Header)]
-			sub.Header, sub.Packets[c.peer-1] = h, slices.Clone(f.Packet)
-			c.r.contributions[string(f.Header)] = sub
-			c.r.lock.Unlock()
+// noteBatches notes the batches that an entry sends a peer, and the contributions in them, for the oracle.
+func (r *recording) noteBatches(entry, peer int, conn wire.Conn) wire.Conn {
+	var round atomic.Uint64
+	return tappedConn{conn, func(m wire.Message) {
+		if m, ok := m.(*wire.Batch); ok {
+			if b, err := r.format(round.Load()).Open(entry, m.Hash, slices.Clone(m.Body)); err == nil {
+				r.addBatch(b, peer, slices.Clone(m.Packets))
+			}
 		}
-	}
-	return c.Conn.Send(m)
+	}, func(m wire.Message) {
+		if m, ok := m.(*wire.WantBatches); ok {
+			round.Store(m.Round)
+		}
+	}}
 }
 
-func isContribution(h *submission.Header) bool { _, ok := receipt.ContributorOf(h.Client); return ok }
-
-func (r *recording) contributionsTo(round uint64) (all []*recordedUpload) {
+func (r *recording) addBatch(b *batch.Batch, peer int, packets []byte) {
 	r.lock.Lock()
 	defer r.lock.Unlock()
-	for _, sub := range r.contributions {
-		if sub.Header.Round == round {
-			all = append(all, &recordedUpload{Submission: &sub})
+	r.batches[b.Hash] = b
+	for place := range b.Len() {
+		if b.Client(place) == submission.Contributor(b.Entry) && b.Packet(place, packets) != nil {
+			r.dealing(b.Dealing(place)).packets[peer-1] = b.Packet(place, packets)
+			r.contributions[b.ClaimHash(place)] = &recordedUpload{Submission: &submission.Submission{Header: new(b.Header(place))}}
 		}
 	}
-	return all
+}
+
+// dealing returns the record of a dealing, which it makes if need be. The caller has the lock.
+func (r *recording) dealing(d *submission.Dealing) *recordedDealing {
+	name := submission.NameOf(d.Hash())
+	if r.dealings[name] == nil {
+		r.dealings[name] = &recordedDealing{Dealing: d}
+	}
+	return r.dealings[name]
+}
+
+func (r *recording) dealingNamed(name submission.Name) recordedDealing {
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	return *r.dealings[name]
 }
 
 func (r *recording) sharesIn(round uint64) []receivedShare {
@@ -174,7 +190,7 @@ func (r *recording) sawEveryStep() bool {
 	return len(steps) == r.kind.steps()
 }
 
-func (r *recording) record(round uint64, from int, header []byte, m wire.Message) {
+func (r *recording) record(round uint64, from int, m wire.Message) {
 	var encoded bytes.Buffer
 	wire.Write(&encoded, m)
 	r.keep(encoded.Bytes())
@@ -182,12 +198,14 @@ func (r *recording) record(round uint64, from int, header []byte, m wire.Message
 	r.lock.Lock()
 	defer r.lock.Unlock()
 	switch m := m.(type) {
-	case *wire.Packets:
-		for _, packet := range m.Sealed {
-			r.packets[[2]string{string(header), string(packet)}] = true
+	case *wire.Upload:
+		for i := 0; m.Deal != nil && i < len(m.Deal.Packets); i++ {
+			r.packets[string(m.Deal.Packets[i][:])] = true
 		}
-	case *wire.Forward:
-		r.packets[[2]string{string(m.Header), string(m.Packet)}] = true
+	case *wire.Batch:
+		for packet := range slices.Chunk(m.Packets, submission.PacketSize) {
+			r.packets[string(packet)] = true
+		}
 	case *wire.Share, *wire.Product:
 		if s, _ := asShare(m); slices.Contains(honest, from) {
 			r.shares = append(r.shares, receivedShare{round, from, &wire.Share{Step: s.Step, Bytes: slices.Clone(s.Bytes)}, logged})
@@ -201,28 +219,29 @@ func (r *recording) keep(b []byte) {
 	r.bytes[string(b)] = true
 }
 
-// watch notes what an honest client uploads.
-func (r *recording) watch(_ int, key ed25519.PrivateKey, conn wire.Conn) wire.Conn {
+// watch notes what an honest client uploads, and its number.
+func (r *recording) watch(number *atomic.Uint32, conn wire.Conn) wire.Conn {
 	var sub *submission.Submission
-	var repeats submission.PacketCache
 	return tappedConn{conn, func(m wire.Message) {
 		switch m := m.(type) {
-		case *wire.Offer:
-			sub = &submission.Submission{Header: must.Get(submission.ParseHeader(m.Header))}
+		case *wire.Upload:
+			var standing [32]byte
+			if m = clone(m).(*wire.Upload); m.Deal == nil {
+				standing = r.dealingNamed(m.Dealing).Hash()
+			}
+			sub = m.Submission(r.id, number.Load(), r.format(m.Round).Life, standing)
+			if _, hasBody := r.kind.(wholeDriver); !hasBody {
+				r.add(&recordedUpload{Submission: sub})
+			}
 		case *wire.Body:
 			sub.Body = slices.Clone(m.Bytes)
-		case *wire.Packets:
-			copy(sub.Packets[:], restore(&repeats, m))
-			r.add(&recordedUpload{Submission: sub, key: key})
+			r.add(&recordedUpload{Submission: sub})
 		}
-	}, func(wire.Message) {}}
-}
-
-func restore(repeats *submission.PacketCache, m *wire.Packets) (whole [][]byte) {
-	for i, sent := range m.Sealed {
-		whole = append(whole, repeats.Restore(i+1, sent))
-	}
-	return whole
+	}, func(m wire.Message) {
+		if m, ok := m.(*wire.Status); ok {
+			number.Store(m.Client)
+		}
+	}}
 }
 
 func (r *recording) add(u *recordedUpload) {
@@ -230,6 +249,9 @@ func (r *recording) add(u *recordedUpload) {
 	defer r.lock.Unlock()
 	if !slices.ContainsFunc(r.uploads, func(old *recordedUpload) bool { return old.Header.Hash() == u.Header.Hash() }) {
 		r.uploads = append(r.uploads, u)
+	}
+	if u.Dealing != nil {
+		r.dealing(u.Dealing).packets = u.Packets
 	}
 }
 
@@ -240,10 +262,10 @@ func (r *recording) uploadsTo(round uint64) []*recordedUpload {
 }
 
 // open tries a server's secrets on a packet, as if it were meant for server as.
-func (r *recording) open(owner, as int, h *submission.Header, packet []byte) *submission.Seeds {
+func (r *recording) open(owner, as int, d *submission.Dealing, packet []byte) *submission.ServerRoots {
 	for _, secret := range r.secrets[owner] {
-		if seeds, err := secret.Unseal(h, as, packet); err == nil {
-			return seeds
+		if roots, err := secret.Unseal(d, as, packet); err == nil {
+			return roots
 		}
 	}
 	return nil
@@ -251,13 +273,19 @@ func (r *recording) open(owner, as int, h *submission.Header, packet []byte) *su
 
 // unseal returns an upload's seeds, by way of all the servers' secrets.
 func (r *recording) unseal(u *recordedUpload) map[submission.Pair]submission.Seed {
-	if u.seeds == nil {
-		u.seeds = map[submission.Pair]submission.Seed{}
-		for _, n := range allServers {
-			if seeds := r.open(n, n, u.Header, u.Packets[n-1]); seeds != nil {
-				for i, pair := range submission.PairsOf(n) {
-					u.seeds[pair] = seeds[i]
-				}
+	if u.seeds != nil {
+		return u.seeds
+	}
+	u.seeds = map[submission.Pair]submission.Seed{}
+	d := r.dealingNamed(submission.NameOf(u.Header.Dealing))
+	for _, n := range allServers {
+		if first := r.open(n, n, d.Dealing, d.packets[n-1]); first != nil {
+			var seeds submission.Seeds
+			roots := *first
+			roots.Step(u.Header.Round - d.First)
+			roots.Seeds(u.Header, n, &seeds)
+			for i, pair := range submission.PairsOf(n) {
+				u.seeds[pair], u.firstRoots[pair] = seeds[i], first[i]
 			}
 		}
 	}
@@ -267,42 +295,59 @@ func (r *recording) unseal(u *recordedUpload) map[submission.Pair]submission.See
 // honestSubmissions returns the submissions of honest clients, and the contributions of honest servers.
 func (s *privacyHarness) honestSubmissions() []*recordedUpload {
 	all := slices.DeleteFunc(slices.Clone(s.uploads), func(u *recordedUpload) bool { return u.accomplice })
-	for number := range s.rounds {
-		for _, u := range s.contributionsTo(number) {
-			if n, _ := receipt.ContributorOf(u.Header.Client); slices.Contains(honest, n) && u.Header.Verify(s.fed.Server(n).Identity) {
-				all = append(all, u)
-			}
+	for _, u := range s.contributions {
+		if n, _ := submission.ContributorOf(u.Header.Client); slices.Contains(honest, n) {
+			all = append(all, u)
 		}
 	}
 	return all
 }
 
-// knownSeeds returns those of some submissions' seeds that occur anywhere in the
-// recording, or in a packet of it that a traitor's secret opens.
-func (r *recording) knownSeeds(of []*recordedUpload) map[submission.Seed]bool {
-	for packet := range r.packets {
-		h := must.Get(submission.ParseHeader([]byte(packet[0])))
-		for _, owner := range hostile {
-			for _, as := range allServers {
-				if seeds := r.open(owner, as, h, []byte(packet[1])); seeds != nil {
-					r.keep(seeds.Bytes())
+// openSeenPackets adds to the recording whatever a traitor's secret opens of the packets in it.
+func (r *recording) openSeenPackets() {
+	for _, d := range r.dealings {
+		for _, packet := range slices.DeleteFunc(slices.Clone(d.packets[:]), func(p []byte) bool { return !r.packets[string(p)] }) {
+			for _, owner := range hostile {
+				for _, as := range allServers {
+					if roots := r.open(owner, as, d.Dealing, packet); roots != nil {
+						r.keep(roots.Append(nil))
+					}
 				}
 			}
 		}
 	}
 	r.packets = nil
-	wanted, starts := map[string]bool{}, make([]bool, 1<<24)
+}
+
+// knownSeeds returns those of some submissions' seeds that the traitors have, or can work out
+// from a root of that round or an earlier one.
+func (r *recording) knownSeeds(of []*recordedUpload) map[submission.Seed]bool {
+	r.openSeenPackets()
+	leadsTo, starts := map[string][]submission.Seed{}, make([]bool, 1<<24)
 	start := func(s string) int { return int(s[0])<<16 | int(s[1])<<8 | int(s[2]) }
+	want := func(secret [32]byte, seed submission.Seed) {
+		s := string(secret[:])
+		leadsTo[s], starts[start(s)] = append(leadsTo[s], seed), true
+	}
 	for _, u := range of {
 		for _, seed := range r.unseal(u) {
-			wanted[string(seed[:])], starts[start(string(seed[:]))] = true, true
+			want(seed, seed)
+		}
+		roots := u.firstRoots
+		for range u.Header.Round - r.dealingNamed(submission.NameOf(u.Header.Dealing)).First + 1 {
+			for pair, seed := range u.seeds {
+				want(roots[pair], seed)
+			}
+			roots.Step(1)
 		}
 	}
 	found := map[submission.Seed]bool{}
 	for b := range r.bytes {
 		for ; len(b) >= 32; b = b[1:] {
-			if starts[start(b)] && wanted[b[:32]] {
-				found[submission.Seed([]byte(b[:32]))] = true
+			if starts[start(b)] {
+				for _, seed := range leadsTo[b[:32]] {
+					found[seed] = true
+				}
 			}
 		}
 	}

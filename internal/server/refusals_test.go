@@ -15,8 +15,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
-	"github.com/lanternwall/lanternwall/internal/whole/field"
-	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -32,17 +30,6 @@ func (g *testCluster) dialAs(peer, n int) wire.Conn {
 	return conn
 }
 
-// partFor returns what an entry forwards to server n.
-func partFor(n int, sub *submission.Submission) *wire.Forward {
-	part := &wire.Forward{Header: sub.Header.Bytes(), Packet: sub.Packets[n-1]}
-	if len(sub.Body) > 0 {
-		fragment := make(field.Vector, share.FragmentLen(len(field.Elements(sub.Body))))
-		share.Fragment(fragment, field.Elements(sub.Body), n)
-		part.Attachment = fragment.Bytes()
-	}
-	return part
-}
-
 func (g *testCluster) rejectedParts(n int) (count float64) {
 	_, value, _ := strings.Cut(string(g.getPrivate(n, "/metrics")), "\nlanternwall_rejected_parts_total ")
 	fmt.Sscan(value, &count)
@@ -50,23 +37,21 @@ func (g *testCluster) rejectedParts(n int) (count float64) {
 }
 
 // Otherwise one server could get any honest client excluded.
-func TestForwardThatItsClientDidNotSignIsNotHeld(t *testing.T) {
+func TestDealingThatItsClientDidNotSignIsNotPassed(t *testing.T) {
 	slowtest.Mark(t)
-	eachKind(t, testForwardThatItsClientDidNotSignIsNotHeld)
+	eachKind(t, testDealingThatItsClientDidNotSignIsNotPassed)
 }
 
-func testForwardThatItsClientDidNotSignIsNotHeld(t *testing.T, g *testCluster) {
+func testDealingThatItsClientDidNotSignIsNotPassed(t *testing.T, g *testCluster) {
 	victim := g.enrol()
 	forger := &manualClient{g: g, key: g.Secrets.Key(7).Identity, id: victim.id}
 	forgery := forger.build("not my words", nil)
-	g.waitSubscribed(1, g.round)
-	g.dialAs(7, 1).Send(partFor(1, forgery))
-	g.waitUntil("the forgery is rejected", func() bool {
-		if len(g.holders(forgery)) > 0 {
-			t.Fatal("a server holds a submission that its client did not sign")
-		}
-		return g.rejectedParts(1) > 0
-	})
+	genuine := g.enrol().build("", nil)
+	g.packAs(7, forgery, genuine)
+	g.waitUntil("the batch is judged", func() bool { return len(g.passers(genuine)) >= federation.Quorum })
+	if passers := g.passers(forgery); len(passers) > 0 {
+		t.Fatalf("servers %v passed a dealing that its client did not sign", passers)
+	}
 	victim.save(1, victim.build("my words", nil))
 	wantPosts(t, g.finishRound(), "my words")
 }
@@ -134,48 +119,38 @@ func TestPrivatePortTakesOnlyThisServersMotions(t *testing.T) {
 	}
 }
 
-// Seeds are served for repair only for the header that the log has admitted.
-func TestOnlyWhatIsAdmittedIsServedForRepair(t *testing.T) {
+// A member has dealt twice, and server 1 was given only the dealing that was not admitted.
+func TestRootsAreServedOnlyUnderTheirOwnDealing(t *testing.T) {
 	slowtest.Mark(t)
-	eachKind(t, testOnlyWhatIsAdmittedIsServedForRepair)
+	eachKind(t, testRootsAreServedOnlyUnderTheirOwnDealing)
 }
 
-func testOnlyWhatIsAdmittedIsServedForRepair(t *testing.T, g *testCluster) {
+func testRootsAreServedOnlyUnderTheirOwnDealing(t *testing.T, g *testCluster) {
 	s := g.enrol()
-	stray, admitted := s.build("held by one", nil), s.build("held by six", nil)
-	serves := func(n int) bool {
-		conn := g.dialAs(7, n)
-		conn.Send(&wire.WantHeld{Round: g.round, Clients: []uint32{s.id}})
-		return is[*wire.Held](must.Get(conn.Receive(wire.MaxControlMessage)))
-	}
-	g.waitSubscribed(1, g.round)
-	g.dialAs(7, 1).Send(partFor(1, stray))
-	g.waitUntil("server 1 holds the stray", func() bool { return len(g.holders(stray)) > 0 })
-	if serves(1) {
-		t.Fatal("a submission that is not admitted was served for repair")
-	}
-
-	// Server 1 asks for a repair once it has seen the other header admitted.
-	repairing := false
-	g.update(func() {
-		g.intercept = func(from, to int, m wire.Message) wire.Message {
-			repairing = repairing || from == 1 && (is[*wire.WantHeld](m) || is[*wire.WantBucket](m))
-			if to == 1 && (is[*wire.Forward](m) || is[*wire.Held](m)) {
-				return nil
-			}
-			return m
-		}
-	})
+	stray, d := s.build("passed by one", nil), s.draft("passed by six")
+	own, admitted := d.Roots.Of(1), s.seal(d)
+	want := submission.Share(g.fed.ID(), []submission.Kept{{Dealing: admitted.Dealing.Context(), Roots: own}}, g.round, 1, 7)[0]
+	clear(stray.MACs[1:])
+	clear(admitted.Packets[0])
+	s.deliver(7, stray)
+	g.waitUntil("server 1 has passed the stray", func() bool { return len(g.passers(stray)) > 0 })
 	s.save(2, admitted)
-	g.waitUntil("server 1 knows what is admitted", func() (ok bool) { g.update(func() { ok = repairing }); return ok })
-	if serves(1) {
-		t.Error("a submission was served for repair though another of its client is admitted")
-	}
-	g.waitUntil("the admitted one is served for repair", func() bool { return serves(2) })
+	g.waitUntil("server 1 has repaired the admitted one", func() bool {
+		conn := g.dialAs(7, 1)
+		defer conn.Close()
+		conn.Send(&wire.WantRoots{Round: g.round, Dealings: [][32]byte{admitted.Header.Dealing}})
+		served := expect[*wire.Roots](t, conn).Dealings
+		if len(served) > 0 && served[0].Shared != want {
+			t.Fatal("it served other roots")
+		}
+		return len(served) > 0
+	})
+	g.stop(6, 7)
+	wantPosts(t, g.finishRound(), "passed by six")
 }
 
 func TestAClientThatSendsNoBodyIsHungUpOn(t *testing.T) {
-	g := startCluster(t, federation.DefaultTables)
+	g := startCluster(t, federation.Whole)
 	s := g.enrol()
 	sub := s.build("at the second try", nil)
 	g.waitSubscribed(1, g.round)

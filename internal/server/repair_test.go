@@ -13,7 +13,6 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server"
-	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
@@ -28,7 +27,7 @@ func (g *testCluster) saveTogether(n int) (texts []string) {
 		sources = append(sources, g.enrol())
 	}
 	g.waitServing(1, 2, 3, 4, 5, 6)
-	g.update(func() { g.holdBack = func(e ledger.Signed) bool { _, ok := e.Statement.(ledger.Holdings); return ok } })
+	g.update(func() { g.holdBack = isAnswers })
 	var subs []*submission.Submission
 	var conns []wire.Conn
 	for i, s := range sources {
@@ -39,7 +38,7 @@ func (g *testCluster) saveTogether(n int) (texts []string) {
 	g.waitBlocks(1, 5)
 	g.update(func() { g.holdBack = nil })
 	for i, s := range sources {
-		s.signers(conns[i], subs[i])
+		s.receipts(conns[i], subs[i])
 	}
 	return texts
 }
@@ -82,21 +81,21 @@ func await(ctx, event context.Context) {
 }
 
 func isSum(m wire.Message) bool {
-	held, ok := m.(*wire.Held)
-	return ok && len(held.Header) == 0 && len(held.Attachment) > 0
+	f, ok := m.(*wire.Fragment)
+	return ok && f.Client == 0
 }
 
 // isCostly reports whether a message asks for a repair that fetching sums would beat.
 func isCostly(m wire.Message) bool {
-	want, ok := m.(*wire.WantHeld)
-	return ok && want.Attachments && len(want.Clients) > 2
+	want, ok := m.(*wire.WantFragments)
+	return ok && want.Repair && len(want.Claims) > 2
 }
 
-// bucketSignatures are the buckets that each server has signed. Use them under the cluster's lock.
-type bucketSignatures [8]map[uint32]bool
+// bucketReceipts are the buckets that each server has receipted. Use them under the cluster's lock.
+type bucketReceipts [8]map[uint32]bool
 
-func (e *bucketSignatures) note(from int, m wire.Message) {
-	if m, ok := m.(*wire.BucketSignature); ok {
+func (e *bucketReceipts) note(from int, m wire.Message) {
+	if m, ok := m.(*wire.Receipts); ok {
 		if e[from] == nil {
 			e[from] = map[uint32]bool{}
 		}
@@ -104,8 +103,8 @@ func (e *bucketSignatures) note(from int, m wire.Message) {
 	}
 }
 
-// until7HasAll waits until server 7 has signed every bucket that any server has.
-func (g *testCluster) until7HasAll(e *bucketSignatures) {
+// until7HasAll waits until server 7 has receipted every bucket that any server has.
+func (g *testCluster) until7HasAll(e *bucketReceipts) {
 	g.t.Helper()
 	g.waitUntil("server 7 has summed every bucket", func() (done bool) {
 		g.update(func() {
@@ -131,23 +130,23 @@ func TestReturningServerFetchesSums(t *testing.T) {
 		}
 	})
 	g.stop(7)
-	var signed bucketSignatures
+	var receipted bucketReceipts
 	g.update(func() {
-		g.intercept = func(from, _ int, m wire.Message) wire.Message {
-			signed.note(from, m)
+		g.intercept = func(from, to int, m wire.Message) wire.Message {
+			receipted.note(from, m)
 			switch {
 			case from == 7 && isCostly(m):
-				return &wire.WantHeld{} // so only fetching sums can succeed
+				return &wire.WantFragments{} // so only fetching sums can succeed
 			case from == 1 && isSum(m):
 				lie()
-				return &wire.Held{Attachment: make([]byte, len(m.(*wire.Held).Attachment))}
+				return &wire.Fragment{Bytes: make([]byte, len(m.(*wire.Fragment).Bytes))}
 			}
-			return m
+			return leaveOut(from, to, m, 7)
 		}
 	})
 	texts := g.saveTogether(8)
 	g.start(7)
-	g.until7HasAll(&signed)
+	g.until7HasAll(&receipted)
 	if lied.Err() == nil {
 		t.Fatal("no sum was fetched")
 	}
@@ -155,33 +154,30 @@ func TestReturningServerFetchesSums(t *testing.T) {
 	wantPosts(t, g.waitPublished(g.closeRound(), 7), texts...)
 }
 
-// A server on a full link hears late that five have signed a bucket, and has
+// A server on a full link hears late that five have receipted a bucket, and has
 // begun to repair it by then. It must change to fetching sums, which it can afford.
 func TestSlowServerTurnsFromRepairToFetchingSums(t *testing.T) {
 	slowtest.Mark(t)
 	repairing, began := context.WithCancel(t.Context())
 	defer began()
 	g := startSlowCluster(t, func(ctx context.Context, _ int, m wire.Message) {
-		if _, ok := m.(*wire.BucketSignature); ok {
+		if _, ok := m.(*wire.Receipts); ok {
 			await(ctx, repairing)
 		}
 	})
-	var signed bucketSignatures
+	var receipted bucketReceipts
 	g.update(func() {
 		g.intercept = func(from, to int, m wire.Message) wire.Message {
-			signed.note(from, m)
-			switch _, forward := m.(*wire.Forward); {
-			case to == 7 && forward:
-				return nil
-			case from == 7 && isCostly(m):
+			receipted.note(from, m)
+			if from == 7 && isCostly(m) {
 				began()
-				return &wire.WantHeld{} // so only fetching sums can succeed
+				return &wire.WantFragments{} // so only fetching sums can succeed
 			}
-			return m
+			return leaveOut(from, to, m, 7)
 		}
 	})
 	texts := g.saveTogether(8)
-	g.until7HasAll(&signed)
+	g.until7HasAll(&receipted)
 	if repairing.Err() == nil {
 		t.Fatal("no repair was begun")
 	}
@@ -197,42 +193,38 @@ func TestLiarsCannotDrawOutARepair(t *testing.T) {
 	slowtest.Mark(t)
 	const submissions = 24
 	g := startSlowCluster(t, func(ctx context.Context, from int, m wire.Message) {
-		if held, ok := m.(*wire.Held); ok && from <= 2 && len(held.Header) > 0 {
+		if is[*wire.Fragment](m) && !isSum(m) && from <= 2 {
 			wait.Sleep(ctx, 4*time.Second)
 		}
 	})
-	var signed bucketSignatures
+	var receipted bucketReceipts
 	var asked [8]int
 	trickled := 0
 	g.update(func() {
 		g.intercept = func(from, to int, m wire.Message) wire.Message {
-			signed.note(from, m)
+			receipted.note(from, m)
 			switch m := m.(type) {
-			case *wire.Forward:
-				if to >= 6 {
-					return nil
-				}
-			case *wire.BucketSignature:
+			case *wire.Receipts:
 				if from <= 2 {
 					return nil
 				}
-			case *wire.WantHeld:
-				if from == 7 && len(m.Clients) > 2 {
+			case *wire.WantFragments:
+				if from == 7 && m.Repair && len(m.Claims) > 2 {
 					asked[to]++
 				}
 				if from == 7 && (to == 6 || to == 5 && asked[5] == 1) {
-					return &wire.WantHeld{}
+					return &wire.WantFragments{}
 				}
-			case *wire.Held:
+			case *wire.Fragment:
 				if from == 1 && to == 7 {
 					trickled++
 				}
 			}
-			return m
+			return leaveOut(from, to, m, 6, 7)
 		}
 	})
 	g.saveTogether(submissions)
-	g.until7HasAll(&signed)
+	g.until7HasAll(&receipted)
 	g.update(func() {
 		if asked[5] < 2 || trickled >= submissions {
 			t.Errorf("server 7 asked the honest server %d times, and waited for %d pieces from a liar", asked[5], trickled)
@@ -243,79 +235,31 @@ func TestLiarsCannotDrawOutARepair(t *testing.T) {
 // On a full link, second copies of what has come would crowd out what has not.
 func TestASecondCopyGoesOnlyToThoseWhoLackIt(t *testing.T) {
 	slowtest.Mark(t)
-	eachKind(t, testASecondCopyGoesOnlyToThoseWhoLackIt)
-}
-
-func testASecondCopyGoesOnlyToThoseWhoLackIt(t *testing.T, g *testCluster) {
-	twice, later := g.enrol(), g.enrol()
+	g := startCluster(t, federation.Whole)
+	twice := g.enrol()
 	sub := twice.build("sent twice", nil)
 	g.waitServing(allServers...)
 	g.update(func() {
 		g.intercept = func(from, to int, m wire.Message) wire.Message {
-			if _, ok := m.(*wire.Forward); ok && (from == 1 && to > 3 || from == 2 && to > 5) {
+			switch {
+			case !is[*wire.Fragment](m):
+			case from == 1 && to > 3 || from == 2 && to > 5:
 				return nil
+			case from == 2 && to <= 3:
+				t.Errorf("the second copy went to server %d", to)
 			}
 			return m
 		}
 	})
-	// Server 2 forgets what a peer has announced whenever that subscribes, which it
-	// does again and again until server 2 has begun the round.
-	g.waitSubscribed(1, g.round)
-	g.waitSubscribed(2, g.round)
 	twice.deliver(1, sub)
-	g.waitUntil("three hold it", func() bool { return len(g.holders(sub)) == 3 })
-	// This needs a later statement from each of the three, so server 2 has seen the earlier ones.
-	later.save(2, later.build("", nil))
-	twice.save(2, sub) // which waits until 4 to 7 have been sent theirs
+	g.waitUntil("three have passed it", func() bool { return len(g.passers(sub)) == 3 })
+	twice.save(2, sub)
 	wantPosts(t, g.finishRound(), "sent twice")
-	if got := g.forwarded(2, sub, 1, 3); len(got) > 0 {
-		t.Errorf("the second copy went to %v", got)
-	}
-}
-
-// A stalled machine can lose the forwards. A second upload would then prove nothing
-// about the first, so the test starts afresh until it has seen them wait and arrive.
-func TestForwardsWaitForASilentLog(t *testing.T) {
-	slowtest.Mark(t)
-	t.Parallel()
-	for arrived := false; !arrived && !t.Failed(); {
-		arrived = forwardsOutlastASilence(t)
-	}
-}
-
-func forwardsOutlastASilence(t *testing.T) (arrived bool) {
-	g := createClusterWith(t, federation.Federation{Period: 2 * time.Minute, Tables: federation.Whole, Capacity: 10, MinCrowd: 1}) // time for the body
-	g.start(allServers...)
-	defer g.stop(allServers...)
-	g.waitServing(allServers...)
-	source := g.enrol()
-	sub := source.build("", nil)
-	// The first terms name only five keys, and an entry needs its own to save its part.
-	entry := 1 + slices.IndexFunc(allServers, func(n int) bool { return g.terms().SealingKeys[n-1] != nil })
-	peers := slices.Delete([]int{1, 2, 3, 4}, entry-1, entry)
-	conn, reply := source.sendOfferUnstalled(entry, sub)
-	if reply != wire.Send {
-		t.Fatalf("the entry answered %d", reply)
-	}
-	g.stop(5, 6, 7)
-	var silent health.Status
-	g.waitUntil("the log has stalled", func() bool { silent = g.status(entry); return silent.State == health.LogStalled })
-	lost := g.lostTime.Load()
-	sendBody(conn, sub)
-	g.waitUntil("the entry has queued its forwards, and holds its own part", func() bool { return g.onDisk(entry, sub.Header.Bytes()) })
-	// A last block may have been on its way, if the log was slow before it was stopped.
-	time.Sleep(time.Second)
-	if len(g.forwarded(entry, sub, allServers...)) > 0 && g.status(entry).Height == silent.Height {
-		t.Error("the entry forwards while the log is silent")
-	}
-	g.start(5)
-	g.waitUntil("the log speaks", func() bool { return g.status(entry).Height > silent.Height })
-	return g.awaitForwards(entry, sub, lost, peers...)
 }
 
 // A wiped server cannot open its packets until the terms name its new key. It must
 // not throw away the fragments too, and fetch three for each.
-func TestServerWithoutItsKeyRepairsOnlySeeds(t *testing.T) {
+func TestServerWithoutItsKeyRepairsOnlyRoots(t *testing.T) {
 	slowtest.Mark(t)
 	g := startCluster(t, federation.Whole)
 	g.stop(7)
@@ -324,27 +268,26 @@ func TestServerWithoutItsKeyRepairsOnlySeeds(t *testing.T) {
 	}
 	g.start(7)
 	g.waitServing(7)
-	var signed bucketSignatures
+	var receipted bucketReceipts
 	g.update(func() {
 		g.intercept = func(from, _ int, m wire.Message) wire.Message {
-			signed.note(from, m)
-			if want, ok := m.(*wire.WantHeld); ok && want.Attachments || isSum(m) {
-				return &wire.WantHeld{} // so only the forwards can bring fragments
+			receipted.note(from, m)
+			if want, ok := m.(*wire.WantFragments); ok && want.Repair || isSum(m) {
+				return &wire.WantFragments{} // so only the entry can bring fragments
 			}
 			return m
 		}
 	})
 	texts := g.saveTogether(4)
-	g.until7HasAll(&signed)
-	if holders := submitted(g, func(ledger.Holdings) bool { return true }); slices.Contains(holders, 7) {
-		t.Error("server 7 announced what it could not open")
+	g.until7HasAll(&receipted)
+	if passers := submitted(g, func(ledger.Answers) bool { return true }); slices.Contains(passers, 7) {
+		t.Error("server 7 passed what it could not open")
 	}
 	g.stop(1, 2)
 	wantPosts(t, g.waitPublished(g.closeRound(), 7), texts...)
 }
 
-// Its forwards would queue among the open round's, and a peer that yields stops
-// reading at the first of them.
+// Its fragments would take the links from the open round's.
 func TestEntryTakesNoRoundBeforeItsTurn(t *testing.T) {
 	t.Parallel()
 	g := createClusterWith(t, federation.Federation{Period: time.Hour, Tables: federation.Whole, Capacity: 10, MinCrowd: 1})

@@ -23,7 +23,7 @@ const shortageInterval = time.Second
 // server cannot start, or has proof of a second history.
 //
 // A server passes from one era to the next as it would restart, so that nothing in its
-// memory outlives an era. See "Eras" in docs/protocol.md.
+// memory outlives an era. See "Eras" in docs/protocol/federation.md.
 func Run(ctx context.Context, config Config) error {
 	if err := checkNotForked(config); err != nil {
 		return err

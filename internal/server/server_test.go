@@ -59,27 +59,31 @@ func (g *testCluster) isTexts(m wire.Message) bool {
 	return ok && s.Step == uint32(tally.Texts)
 }
 
-func TestSeedsAreOnDiskUntilPublishedAndNoLonger(t *testing.T) {
+func TestRootsAreOnDiskUntilPublishedAndNotMuchLonger(t *testing.T) {
 	slowtest.Mark(t)
-	eachKind(t, testSeedsAreOnDiskUntilPublishedAndNoLonger)
+	eachKind(t, testRootsAreOnDiskUntilPublishedAndNotMuchLonger)
 }
 
-func testSeedsAreOnDiskUntilPublishedAndNoLonger(t *testing.T, g *testCluster) {
+func testRootsAreOnDiskUntilPublishedAndNotMuchLonger(t *testing.T, g *testCluster) {
 	s := g.enrol()
 	d := s.draft("hello")
-	seeds, signers := d.Seeds, s.save(3, s.seal(d))
-	for _, n := range signers {
-		for pair, seed := range seeds {
-			entitled := !submission.Pair(pair).Has(n)
-			g.waitUntil("a server has saved its seeds and no others", func() bool { return g.onDisk(n, seed[:]) == entitled })
+	roots, seeds := d.Roots, d.Seeds
+	for _, n := range s.save(3, s.seal(d)) {
+		for pair, root := range roots {
+			if g.onDisk(n, root[:]) == submission.Pair(pair).Has(n) || g.onDisk(n, seeds[pair][:]) {
+				t.Errorf("server %d gave a receipt, and has not saved just its own roots", n)
+			}
 		}
 	}
 	g.stop(7) // it will find the round published when it is back
 	wantPosts(t, g.finishRound(), "hello")
+	for range 10 {
+		g.finishRound()
+	}
 	g.start(7)
 	for _, n := range allServers {
-		for _, seed := range seeds {
-			g.waitUntil("the seeds are gone", func() bool { return !g.onDisk(n, seed[:]) })
+		for _, root := range roots {
+			g.waitUntil("that round's roots are gone", func() bool { return !g.onDisk(n, root[:]) })
 		}
 	}
 }
@@ -142,7 +146,7 @@ func TestTrapRebuiltFragmentIsNotChecked(t *testing.T) {
 	wantPosts(t, g.finishRound(), "lied about")
 }
 
-// The entry forwards only to five, and the two hostile ones then corrupt every
+// The entries serve only five, and the two hostile ones then corrupt every
 // repair. The two left out must get by on the three honest holders.
 func TestRepairDespiteTwoLiars(t *testing.T) {
 	slowtest.Mark(t)
@@ -154,20 +158,20 @@ func testRepairDespiteTwoLiars(t *testing.T, g *testCluster) {
 	g.update(func() {
 		g.intercept = func(from, to int, m wire.Message) wire.Message {
 			switch m := m.(type) {
-			case *wire.Forward:
-				if to >= 6 {
-					return nil
-				}
-			case *wire.Held:
+			case *wire.Roots:
 				if from <= 2 {
-					return &wire.Held{Header: m.Header, Seeds: make([]byte, len(m.Seeds)), Attachment: m.Attachment}
+					spoiled := &wire.Roots{Dealings: slices.Clone(m.Dealings)}
+					for i := range spoiled.Dealings {
+						clear(spoiled.Dealings[i].Roots[:])
+					}
+					return spoiled
 				}
 			case *wire.Share, *wire.Cosignature:
 				if from <= 2 {
 					return nil
 				}
 			}
-			return m
+			return leaveOut(from, to, m, 6, 7)
 		}
 	})
 	good.save(1, good.build("repaired", nil))
@@ -249,14 +253,14 @@ func testSavedPostOutlivesARestartOfAllSeven(t *testing.T, g *testCluster) {
 	wantPosts(t, g.finishRound(), "saved")
 }
 
-// A holding promises a fragment, and a restart loses those.
-func TestRestartedServerAnnouncesOnlyWhatItTakesAgain(t *testing.T) {
+// A pass promises a fragment, and a restart loses those.
+func TestRestartedServerPassesOnlyWhatItTakesAgain(t *testing.T) {
 	slowtest.Mark(t)
 	g := startCluster(t, federation.Whole)
 	s := g.enrol()
 	sub := s.build("sent twice", nil)
-	holders := func() []int { return submitted(g, func(ledger.Holdings) bool { return true }) }
-	g.update(func() { g.holdBack = func(e ledger.Signed) bool { _, ok := e.Statement.(ledger.Holdings); return ok } })
+	holders := func() []int { return submitted(g, func(ledger.Answers) bool { return true }) }
+	g.update(func() { g.holdBack = isAnswers })
 	g.waitServing(allServers...)
 	s.deliver(1, sub)
 	g.waitUntil("all hold it", func() bool { return len(holders()) == 7 })
@@ -266,7 +270,7 @@ func TestRestartedServerAnnouncesOnlyWhatItTakesAgain(t *testing.T) {
 	g.waitServing(allServers...)
 	g.waitBlocks(1, 5)
 	if len(holders()) > 0 {
-		t.Fatalf("servers %v announced a submission whose fragment they lost", holders())
+		t.Fatalf("servers %v passed a submission whose fragment they lost", holders())
 	}
 	s.save(2, sub)
 	wantPosts(t, g.finishRound(), "sent twice")
@@ -289,7 +293,7 @@ func testWipedFifthServerCatchesUpAndKeepsExclusions(t *testing.T, g *testCluste
 	g.start(5)
 	wantPosts(t, g.waitPublished(before.Number, 5), "before")
 	g.waitServing(5)
-	if _, reply := bad.upload(5, bad.build("again", nil)); reply != wire.Refused {
+	if _, reply := bad.upload(5, withoutDealing(bad.build("again", nil))); reply != wire.Refused {
 		t.Errorf("an excluded client was answered %d", reply)
 	}
 	for range 3 { // until a round names its new sealing key
@@ -322,9 +326,6 @@ func testLiarIsNamed(t *testing.T, g *testCluster) {
 	g.stop(6, 7) // so that nothing is finished without hearing the liar out
 	g.update(func() {
 		g.intercept = func(from, to int, m wire.Message) wire.Message {
-			if e, ok := m.(*wire.BucketSignature); ok && from == 3 && to == 1 {
-				return &wire.BucketSignature{Bucket: e.Bucket, Signature: make([]byte, len(e.Signature))}
-			}
 			if s, ok := m.(*wire.Share); ok && from == 3 && to == 1 {
 				return &wire.Share{Step: s.Step, Bytes: make([]byte, len(s.Bytes))}
 			}
@@ -337,12 +338,10 @@ func testLiarIsNamed(t *testing.T, g *testCluster) {
 	g.waitBlocks(1, 3)
 	g.start(6)
 	wantPosts(t, g.waitPublished(number, 1), "true")
-	for _, about := range []string{"receipt", "share"} {
-		g.waitUntil("the liar is named", func() bool {
-			return strings.Contains(g.logs[1].String(), fmt.Sprintf(`liar=3 name=%q about=%s`, g.fed.Server(3).Name, about)) &&
-				regexp.MustCompile(fmt.Sprintf(`lanternwall_lies_total\{about=%q,server="3"\} [1-9]`, about)).Match(g.getPrivate(1, "/metrics"))
-		})
-	}
+	g.waitUntil("the liar is named", func() bool {
+		return strings.Contains(g.logs[1].String(), fmt.Sprintf(`liar=3 name=%q about=share`, g.fed.Server(3).Name)) &&
+			regexp.MustCompile(`lanternwall_lies_total\{about="share",server="3"\} [1-9]`).Match(g.getPrivate(1, "/metrics"))
+	})
 	for _, n := range []int{1, 2, 3, 4, 5, 6} {
 		for _, peer := range g.status(n).Peers {
 			if accused := len(peer.Lies) > 0; accused != (n == 1 && peer.Server == 3) {
@@ -377,8 +376,8 @@ func testFailingDisk(t *testing.T, g *testCluster, deleted bool) {
 	s.deliver(1, sub)
 	g.waitUntil("the server says so", func() bool { return strings.Contains(g.logs[5].String(), "cannot write to disk") })
 	g.waitBlocks(1, 5)
-	if slices.Contains(g.holders(sub), 5) {
-		t.Error("a server announced what it could not save")
+	if slices.Contains(g.passers(sub), 5) {
+		t.Error("a server passed what it could not save")
 	}
 	if _, reply := s.offer(5, sub); reply != wire.Stalled {
 		t.Errorf("a server that cannot write answered %d", reply)
@@ -412,7 +411,7 @@ func testEntryTakesNothingFromMisbehavingClients(t *testing.T, g *testCluster) {
 		}
 	}
 	_, outsider, _ := ed25519.GenerateKey(nil)
-	hangsUp("an oversized message", g.dial(1, outsider), &wire.Offer{Header: make([]byte, 1<<20)})
+	hangsUp("an oversized message", g.dial(1, outsider), &wire.Enrol{Enrolment: make([]byte, 1<<20)})
 	hangsUp("a body without an offer", g.dial(1, s.key), &wire.Body{Bytes: sub.Body})
 	hangsUp("a peer's request", g.dial(1, s.key), &wire.Subscribe{Round: g.round})
 	first := g.dial(2, s.key)
@@ -425,23 +424,32 @@ func testEntryTakesNothingFromMisbehavingClients(t *testing.T, g *testCluster) {
 	expect[*wire.Status](t, g.dial(2, s.key))
 	hangsUp("the oldest of five connections", first)
 
-	for who, source := range map[string]*manualClient{"an outsider": {g: g, key: outsider}, "another client": other} {
-		if _, reply := source.upload(1, sub); reply != wire.Refused {
-			t.Errorf("%s offered a client's header, and was answered %d", who, reply)
-		}
+	if _, reply := (&manualClient{g: g, key: outsider}).upload(1, withoutDealing(sub)); reply != wire.Refused {
+		t.Errorf("an outsider sent a client's claim, and was answered %d", reply)
+	}
+	if _, reply := other.upload(1, sub); reply != wire.Refused {
+		t.Errorf("a client sent another's dealing, and was answered %d", reply)
 	}
 	short := *sub
 	if len(sub.Body) > 0 {
 		short.Body = sub.Body[field.ElementSize:]
 	} else {
-		short.Packets[6] = sub.Packets[6][1:]
+		short.Header = new(*sub.Header)
+		short.Header.Claim = sub.Header.Claim[1:]
 	}
 	for range 3 {
-		conn, _ := s.upload(1, &short)
-		hangsUp("a short upload", conn)
+		if _, reply := s.upload(1, &short); reply != wire.Refused {
+			t.Errorf("a short upload was answered %d", reply)
+		}
 	}
-	if _, reply := s.upload(1, sub); reply != wire.Refused {
-		t.Errorf("a fourth upload was answered %d", reply)
+	if _, reply := s.sendOfferUnstalled(1, sub); reply != wire.Refused {
+		t.Errorf("the offer of a fourth body, or of any in a factored round, was answered %d", reply)
+	}
+	if g.fed.Tables == federation.Factored {
+		spoilt := s.build("", nil)
+		clear(spoilt.MACs[:])
+		s.deliver(1, spoilt)
+		s.upload(1, sub)
 	}
 
 	conn := g.dial(3, outsider)
@@ -458,6 +466,9 @@ func testEntryTakesNothingFromMisbehavingClients(t *testing.T, g *testCluster) {
 	s.save(3, sub)
 	if round := g.finishRound(); round.Participants != 1 {
 		t.Errorf("%d participants", round.Participants)
+	}
+	if len(g.placesOf(sub)) != 1 {
+		t.Error("server 1 packed an upload of a client that had had its turn there")
 	}
 	for _, n := range allServers {
 		if log := g.logs[n].String(); strings.Contains(log, "->127.") {
@@ -534,19 +545,14 @@ func testAnExcludedClientGetsNoSlotAndNoRoom(t *testing.T, g *testCluster) {
 	}
 	g.waitUntil("neither its old connection nor its new one has a slot", func() bool { return g.status(2).Connections == 0 })
 
-	// Server 1 forwards for it all the same, and then for a client in good standing.
-	card := g.fed.Server(2)
-	conn := must.Get(wire.Dial(t.Context(), nil, card.PeerAddress, must.Get(server.Load(g.Home(1))).Key.Identity, card.Identity))
-	defer conn.Close()
-	forward := func(s *manualClient) []byte {
-		sub := s.build("", nil)
-		conn.Send(partFor(2, sub))
-		return sub.Header.Bytes()
-	}
+	// Server 1 packs its dealing all the same, beside that of a client in good standing.
+	unwanted, wanted := bad.draft(""), good.draft("")
+	root := submission.PairsOf(2)[0]
+	unwantedRoot, wantedRoot := unwanted.Roots[root], wanted.Roots[root]
 	g.waitServing(2)
-	unwanted, wanted := forward(bad), forward(good)
-	g.waitUntil("the second is held", func() bool { return g.onDisk(2, wanted) })
-	if g.onDisk(2, unwanted) {
-		t.Error("a server holds a submission that can never be admitted")
+	g.packAs(1, bad.seal(unwanted), good.seal(wanted))
+	g.waitUntil("the second is kept", func() bool { return g.onDisk(2, wantedRoot[:]) })
+	if g.onDisk(2, unwantedRoot[:]) {
+		t.Error("a server keeps a dealing that can never be admitted")
 	}
 }

@@ -23,7 +23,7 @@ import (
 
 const (
 	snapshotTimeout = 5 * time.Minute // to fetch one copy
-	maxSnapshot     = 64<<20 + 52*ledger.MaxEnrolled
+	maxSnapshot     = ledger.MaxEraSnapshot
 	snapshotChunk   = 256 << 10
 )
 
@@ -60,16 +60,19 @@ func (e *eraSnapshots) firstLedger(snapshot []byte) *ledger.Ledger {
 func (e *eraSnapshots) fetchFromAny(ctx context.Context, found func(*ledger.Ledger)) {
 	var fetching sync.WaitGroup
 	var once sync.Once
+	holding := make(chan struct{}, federation.Faulty+1) // copies in memory, of which liars can stall all but one
 	for i, from := range e.links.Others() {
 		fetching.Go(func() {
-			budget := newBulkLimiter()
+			budget := rate.NewLimiter(bulkRate, maxSnapshot) // the size is not known yet
 			for delay := time.Duration(i) * eraPollInterval / 2; wait.Sleep(ctx, delay); delay = eraPollInterval {
+				holding <- struct{}{}
 				if first, snapshot := e.fetch(ctx, from, budget); first != nil {
 					once.Do(func() {
 						e.save(ctx, e.fed.Era(), snapshot)
 						found(first)
 					})
 				}
+				<-holding
 			}
 		})
 	}

@@ -24,7 +24,7 @@ func frozenLedger(fed *federationtest.Federation) *ledger.Ledger {
 	change := federation.Change{Period: 2 * fed.Period, MinCrowd: fed.MinCrowd}
 	for _, e := range []ledger.Statement{
 		ledger.SealingKey{Serial: 1, Key: []byte("key")}, ledger.ChangeVote{Change: change, Expires: now.Add(time.Hour)},
-		ledger.Stall{Round: 2}, ledger.Stall{Round: 3},
+		ledger.Close{Round: 2, Absent: ledger.AllAbsent}, ledger.Close{Round: 3, Absent: ledger.AllAbsent},
 	} {
 		var block []ledger.Signed
 		for n := 1; n <= federation.Size; n++ {

@@ -3,6 +3,7 @@ package server_test
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -10,9 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -81,15 +80,15 @@ func (g *testCluster) enrol() *manualClient {
 	return s
 }
 
-// draft begins an honest submission to the filling round.
+// draft begins an honest submission, with a dealing, to the filling round.
 func (s *manualClient) draft(text string) *submission.Draft {
 	d, post := submission.NewDraft(s.g.fed.ID(), s.g.round, s.id), record.Pad(record.Post{Text: text})
+	d.Deal(s.key, submission.Life(s.g.fed.Period))
 	encoder.For(s.g.fed, s.g.round, s.g.terms()).Fill(d, &post)
 	return d
 }
 
 func (s *manualClient) seal(d *submission.Draft) *submission.Submission {
-	d.Header.Sign(s.key)
 	return d.Seal(s.g.terms().SealingKeys)
 }
 
@@ -104,7 +103,7 @@ func (s *manualClient) malformed() *submission.Submission {
 }
 
 // build makes a submission to the filling round. A tamper is for whole tables, and runs
-// just before the header is signed.
+// just before the header is finished.
 func (s *manualClient) build(text string, tamper func(*upload.Draft)) *submission.Submission {
 	if tamper == nil {
 		return s.seal(s.draft(text))
@@ -113,19 +112,27 @@ func (s *manualClient) build(text string, tamper func(*upload.Draft)) *submissio
 	scheme := upload.Scheme{Federation: s.g.fed.ID(), Round: s.g.round, Shape: table.ShapeFor(terms.Capacity)}
 	item := scheme.Shape.NewItem(record.Post{Text: text}, text != "", rand.Reader)
 	d := scheme.NewDraft(s.id)
+	d.Deal(s.key, submission.Life(s.g.fed.Period))
 	d.Claim(item)
 	d.Encrypt(item)
 	d.Commit()
 	tamper(d)
-	d.Sign(s.key)
+	d.Finish()
 	return d.Seal(terms.SealingKeys)
 }
 
-// sendOffer shows server n the header.
+// withoutDealing makes a submission short enough for a key that is not in good standing to send.
+func withoutDealing(sub *submission.Submission) *submission.Submission {
+	short := *sub
+	short.Dealing = nil
+	return &short
+}
+
+// sendOffer asks whether server n wants a whole table.
 func (s *manualClient) sendOffer(n int, sub *submission.Submission) (wire.Conn, wire.Reply) {
 	conn := s.g.dial(n, s.key)
-	conn.Send(&wire.Offer{Header: sub.Header.Bytes()})
-	return conn, expect[*wire.OfferReply](s.g.t, conn).Reply
+	conn.Send(&wire.Offer{Round: sub.Header.Round})
+	return conn, expect[*wire.UploadReply](s.g.t, conn).Reply
 }
 
 // sendOfferUnstalled asks again while the server says that it is stalled, as any may
@@ -138,20 +145,51 @@ func (s *manualClient) sendOfferUnstalled(n int, sub *submission.Submission) (co
 	return conn, reply
 }
 
-// offer asks, and sends the body if told to.
-func (s *manualClient) offer(n int, sub *submission.Submission) (wire.Conn, wire.Reply) {
-	conn, reply := s.sendOffer(n, sub)
-	if reply == wire.Send {
-		sendBody(conn, sub)
+// offer uploads once, after asking if the submission has a body. The reply is Send if the server refused nothing.
+func (s *manualClient) offer(n int, sub *submission.Submission) (conn wire.Conn, reply wire.Reply) {
+	if s.g.fed.Tables == federation.Factored {
+		conn = s.g.dial(n, s.key)
+	} else if conn, reply = s.sendOffer(n, sub); reply != wire.Send {
+		return conn, reply
 	}
-	return conn, reply
+	sendUpload(conn, sub)
+	return awaitReply(conn)
 }
 
-func sendBody(conn wire.Conn, sub *submission.Submission) {
-	if len(sub.Body) > 0 {
+func sendUpload(conn wire.Conn, sub *submission.Submission) {
+	if conn.Send(wire.NewUpload(sub)); len(sub.Body) > 0 {
 		conn.Send(&wire.Body{Bytes: sub.Body})
 	}
-	conn.Send(&wire.Packets{Sealed: sub.Packets[:]})
+}
+
+// awaitReply learns what became of an upload. One that is taken gets no reply, so it makes a request that
+// does. The connection that it returns still has any receipts that came meanwhile.
+func awaitReply(conn wire.Conn) (_ wire.Conn, reply wire.Reply) {
+	rest := &rewoundConn{Conn: conn}
+	for conn.Send(&wire.WantKeys{Round: math.MaxInt64}); ; {
+		switch m, _ := conn.Receive(record.MaxRound); m := m.(type) {
+		case *wire.UploadReply:
+			reply = m.Reply
+		case *wire.Receipt:
+			rest.unread = append(rest.unread, m)
+		case *wire.Keys, nil:
+			return rest, reply
+		}
+	}
+}
+
+// A rewoundConn receives some messages again.
+type rewoundConn struct {
+	wire.Conn
+	unread []wire.Message
+}
+
+func (c *rewoundConn) Receive(limit int) (m wire.Message, err error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Receive(limit)
+	}
+	m, c.unread = c.unread[0], c.unread[1:]
+	return m, nil
 }
 
 // upload offers until server n is in a state to decide.
@@ -163,35 +201,40 @@ func (s *manualClient) upload(n int, sub *submission.Submission) (conn wire.Conn
 	return conn, reply
 }
 
-// forwarded returns those of some servers to which entry n has sent a submission.
-func (g *testCluster) forwarded(n int, sub *submission.Submission, servers ...int) []int {
+// placesOf returns where a submission is in the rosters that have been submitted.
+func (g *testCluster) placesOf(sub *submission.Submission) map[[32]byte]int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	header := string(sub.Header.Bytes())
-	return slices.DeleteFunc(slices.Clone(servers), func(to int) bool { return !g.forwards[forward{n, to, header}] })
+	places, name := map[[32]byte]int{}, submission.NameOf(sub.Header.Hash())
+	for _, s := range g.statements {
+		roster, _ := s.Statement.(ledger.Roster)
+		for place, item := range roster.Items {
+			if item.Client == sub.Header.Client && item.Name == name {
+				places[roster.Hash(g.fed.ID(), s.From)] = place
+			}
+		}
+	}
+	return places
 }
 
-// awaitForwards waits until entry n has sent a submission to each of some peers that lack it.
-// An entry waits only a period for a body and three seconds for a peer's
-// handshake, and then drops the upload. So the result is false if forwards are
-// overdue, but only if the machine can be to blame: if the process has lost
-// a second more than it had before the upload.
-func (g *testCluster) awaitForwards(n int, sub *submission.Submission, lostBefore int64, peers ...int) (all bool) {
-	g.t.Helper()
-	polls := 0 // not the clock, which runs on while the process does not
-	g.waitUntil("the entry has forwarded", func() bool {
-		polls++
-		served := append(g.forwarded(n, sub, peers...), g.holders(sub)...)
-		all = !slices.ContainsFunc(peers, func(to int) bool { return !slices.Contains(served, to) })
-		return all || polls > 200 && time.Duration(g.lostTime.Load()-lostBefore) > time.Second
-	})
-	return all
+// passers returns the servers that have passed a submission.
+func (g *testCluster) passers(sub *submission.Submission) []int {
+	places := g.placesOf(sub)
+	passes := func(a ledger.Answer) bool { place, ok := places[a.Batch]; return ok && a.Passed.Has(place) }
+	return submitted(g, func(e ledger.Answers) bool { return slices.ContainsFunc(e.Answers, passes) })
 }
 
-// holders returns the servers that have announced a submission.
-func (g *testCluster) holders(sub *submission.Submission) []int {
-	member := receipt.SubmissionID{Client: sub.Header.Client, Header: sub.Header.Hash()}
-	return submitted(g, func(e ledger.Holdings) bool { return slices.Contains(e.Submissions, member) })
+func isAnswers(e ledger.Signed) bool { _, ok := e.Statement.(ledger.Answers); return ok }
+
+// leaveOut changes a message between servers so that entries give some servers neither packets nor fragments.
+func leaveOut(from, to int, m wire.Message, servers ...int) wire.Message {
+	if b, ok := m.(*wire.Batch); ok && slices.Contains(servers, to) {
+		return &wire.Batch{Hash: b.Hash, Body: b.Body, Packets: make([]byte, len(b.Packets))}
+	}
+	if want, ok := m.(*wire.WantFragments); ok && !want.Repair && slices.Contains(servers, from) {
+		return &wire.WantFragments{Round: want.Round}
+	}
+	return m
 }
 
 // waitSubscribed waits until server n's running peers have subscribed to its feed of a round, and returns them.
@@ -207,39 +250,39 @@ func (g *testCluster) waitSubscribed(n int, round uint64) []int {
 	return peers
 }
 
-// deliver uploads through server n, and waits until every running server has been
-// sent its part or has announced it, unless the submission is admitted already.
+// deliver uploads through server n, and waits until the submission is in a roster.
 func (s *manualClient) deliver(n int, sub *submission.Submission) wire.Conn {
 	g := s.g
 	g.t.Helper()
-	// A server drops forwards for a round that it has not begun.
-	peers := g.waitSubscribed(n, sub.Header.Round)
-	for { // an entry takes only three uploads
-		lost := g.lostTime.Load()
-		conn, reply := s.upload(n, sub)
-		if reply != wire.Send && reply != wire.Admitted {
-			g.t.Fatalf("server %d answered %d", n, reply)
-		}
-		if reply == wire.Admitted || g.awaitForwards(n, sub, lost, peers...) {
-			return conn
-		}
-		g.t.Logf("the machine stalled, and server %d dropped an upload", n)
+	g.waitSubscribed(n, sub.Header.Round)
+	conn, reply := s.upload(n, sub)
+	if reply != wire.Send && reply != wire.Admitted {
+		g.t.Fatalf("server %d answered %d", n, reply)
 	}
+	g.waitUntil("the upload is packed", func() bool { return len(g.placesOf(sub)) > 0 })
+	return conn
 }
 
-// save uploads through server n, and returns those who signed the receipt.
+// save uploads through server n, and returns the servers that gave receipts.
 func (s *manualClient) save(n int, sub *submission.Submission) []int {
 	s.g.t.Helper()
-	signers := s.signers(s.deliver(n, sub), sub)
+	signers := s.receipts(s.deliver(n, sub), sub)
 	if s.g.fed.Tables == federation.Factored {
 		s.g.awaitContributions(n, sub.Header)
 	}
 	return signers
 }
 
-// signers waits for a submission's receipt.
-func (s *manualClient) signers(conn wire.Conn, sub *submission.Submission) []int {
+// receipts waits for five right receipts for a submission, and returns the servers that gave them.
+func (s *manualClient) receipts(conn wire.Conn, sub *submission.Submission) (servers []int) {
 	s.g.t.Helper()
-	proof := must.Get(receipt.Parse(expect[*wire.Receipt](s.g.t, conn).Bytes))
-	return must.Get(proof.Verify(s.g.fed, sub.Header.Round, receipt.SubmissionID{Client: s.id, Header: sub.Header.Hash()}))
+	for len(servers) < federation.Quorum {
+		m := expect[*wire.Receipt](s.g.t, conn)
+		for _, n := range allServers {
+			if right, _ := sub.Expected.Check(n, m.MACs[n-1]); right && !slices.Contains(servers, n) {
+				servers = append(servers, n)
+			}
+		}
+	}
+	return servers
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
@@ -42,6 +44,10 @@ type stateChecker struct {
 func (c *stateChecker) observe(last health.State) {
 	now, log := time.Now(), c.log.Status()
 	current := log.Current
+	linked := slices.DeleteFunc(log.Peers[:], func(p order.PeerStatus) bool { return !p.Connected })
+	if current && len(linked) >= federation.Quorum {
+		c.rounds.NoteInTouch(now.Add(-order.CurrentFor))
+	}
 	if current && log.Height >= log.Tip && !c.reachedTip.Load() {
 		c.rounds.ReachedTip()
 		c.reachedTip.Store(true)
@@ -75,7 +81,7 @@ func (c *stateChecker) awaitsRound() bool {
 var errUnconfirmed = errors.New("this server cannot show that it is up to date")
 
 // confirm returns nil once the archive and the ledger have every round that was out when it was called. Only then
-// may the server say that something does not exist, or is the newest. See "Answering" in docs/protocol.md.
+// may the server say that something does not exist, or is the newest. See "Answering" in docs/protocol/recovery.md.
 func (c *stateChecker) confirm(ctx context.Context) error {
 	if !c.upToDate() {
 		return errUnconfirmed // so that the reader can turn to another server at once

@@ -21,7 +21,6 @@ import (
 func TestStatusNamesAClientPortThatNobodyCanConnectTo(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	knownbug.Mark(t, "blocked-port")
 	g := createCluster(t, federation.DefaultTables)
 	g.adjust = func(_ context.Context, n int, config server.Config) server.Config {
 		config.WrapSubmit = func(submit func([]byte)) func([]byte) { return submit } // rounds run by the clock

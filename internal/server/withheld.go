@@ -21,7 +21,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// This file is the server's part in "Withholding", in docs/protocol.md.
+// This file is the server's part in "Withholding", in docs/protocol/records.md.
 
 const (
 	textsTimeout  = 2 * time.Minute // for one round, which may be the largest

@@ -95,6 +95,11 @@ func TestARestoredServerNeverServesWhatItHadWithheld(t *testing.T) {
 	if proof.Body.Close(); proof.StatusCode != http.StatusOK {
 		t.Errorf("its operator cannot compare the round with a mirror's: %s", proof.Status)
 	}
+	g.waitUntil("server 1 has read its ledger from disk", func() bool {
+		conn := g.dial(1, s.key)
+		defer conn.Close()
+		return expect[*wire.Status](t, conn).Standing == federation.Enrolled
+	})
 	conn := g.dial(1, s.key)
 	defer conn.Close()
 	conn.Send(&wire.WantTexts{Round: place.Round})

@@ -1,87 +1,49 @@
 package simulation
 
 import (
-	"slices"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
-	"github.com/lanternwall/lanternwall/record"
 )
 
-// linkQueues are small models of some entries' queues. Servers 6 and 7 lie, and take no forward from them.
-type linkQueues struct {
-	entries []int
-	limit   int
-	each    time.Duration // that a link takes for a forward
-	waiting [federation.Size + 1][federation.Size + 1]int
-}
-
-// add queues a push, and reports whether there was room.
-func (q *linkQueues) add(w *testCluster, from, to int, push func()) bool {
-	waiting := &q.waiting[from][to]
-	if to >= 6 || *waiting >= q.limit {
-		if !slices.Contains(w.lostTo[from], to) {
-			w.lostTo[from] = append(w.lostTo[from], to)
-		}
-		return false
-	}
-	*waiting++
-	w.after(time.Duration(*waiting)*q.each, func() { *waiting--; push() })
-	return true
-}
-
-// handMade returns a member's submission. The member's own program sends none.
-func (w *testCluster) handMade(member *client, round uint64, previous submission.Name) *upload {
-	member.restart(4 * period)
-	u, terms := &upload{client: member, previous: previous}, w.rounds[round].Terms
-	draft := w.kind.forge(u, round, terms, false)
-	u.Submission, u.roots, u.seeds = draft.Seal(terms.SealingKeys), draft.Roots, draft.Seeds
-	w.recordUpload(u)
-	return u
-}
-
-// burst has the first members upload at once at each of the entries, in round 4. Servers 6 and 7 try to abort it.
-func (w *testCluster) burst(members int, q *linkQueues) record.Verdict {
-	w.queues, w.lostTo = q, map[int][]int{}
+// stallOrNothing has servers 6 and 7 vouch for no round, and vote that each has stalled.
+func (w *testCluster) stallOrNothing() {
 	w.drops = func(from, _ int, m wire.Message) bool { _, vouch := m.(*wire.Vouch); return vouch && from >= 6 }
 	w.edits = func(r *serverRun, statement ledger.Statement) (withheld bool) {
 		e, ok := statement.(ledger.Close)
 		if ok && r.number >= 6 {
-			r.submitUnchecked(ledger.Stall(e))
+			r.submitUnchecked(ledger.Close{Round: e.Round, Absent: ledger.AllAbsent})
 		}
 		return ok && r.number >= 6
 	}
-	for _, member := range w.clients[:members] {
-		u := w.handMade(member, 4, member.lastHeader)
-		w.at(w.rounds[4].Terms.Deadline.Add(-period*8/10), func() {
-			for _, entry := range q.entries {
-				conn := member.dial(w.servers[entry-1])
-				conn.Send(&wire.Offer{Header: u.Header.Bytes()})
-				conn.Send(&wire.Packets{Sealed: u.Packets[:]})
-			}
-		})
-	}
-	return w.awaitRound(4)
 }
 
+// Members upload at once at server 1, whose links take a fiftieth of a period for each item. Servers 6 and 7 take
+// no batch from it, and try to abort the round.
 func TestABurstOfMembersAtOneEntryAbortsNoRound(t *testing.T) {
 	slowtest.Mark(t)
-	for name, members := range map[string]int{"it fits in the queues": 4, "it does not": 12} {
-		t.Run(name, func(t *testing.T) {
-			q := &linkQueues{entries: []int{1}, limit: 8, each: period / 50}
-			if members > q.limit {
-				knownbug.Mark(t, "entry-burst")
+	for _, members := range []int{4, 12} {
+		playQuiet(t, fmt.Sprint(members), federation.Factored, 20, 2, func(w *testCluster) {
+			w.stallOrNothing()
+			silent := w.drops
+			w.drops = func(from, to int, m wire.Message) bool {
+				b, ok := m.(*wire.Batch)
+				if ok && from == 1 {
+					w.servers[0].run.sleep(time.Duration(len(w.rosters[b.Hash].Items)) * period / 50)
+				}
+				return silent(from, to, m) || ok && from == 1 && to >= 6
 			}
-			playQuiet(t, "", federation.Factored, 20, 2, func(w *testCluster) {
-				v := w.burst(members, q)
-				w.require(v.Outcome == record.Published, "progress: the round is %v", v.Outcome)
-			})
+			for _, member := range w.clients[:members] {
+				member.restart(4 * period)
+				u := w.forge(&upload{client: member, previous: member.lastHeader}, 4, false)
+				w.at(w.rounds[4].Terms.Deadline.Add(-period*8/10), func() { member.uploadAt(w.servers[0], u, "") })
+			}
+			w.wantEveryone(20)
 		})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -69,7 +68,7 @@ func (w *testCluster) checkPublished(s *server, r *record.Record) {
 }
 
 func (w *testCluster) recordUpload(u *upload) {
-	u.member = receipt.SubmissionID{Client: u.client.number, Header: u.Header.Hash()}
+	u.member = claimID{Client: u.client.number, Header: u.Header.Hash()}
 	t := w.round(u.Header.Round)
 	w.uploads[u.member.Header], t.uploads = u, append(t.uploads, u)
 }
@@ -88,18 +87,20 @@ func (w *testCluster) sent(c *client, round uint64) *upload {
 func (w *testCluster) checkBuilt(u *upload, encoder submission.Encoder) {
 	claim, body := encoder.Sizes()
 	w.require(len(u.Header.Claim) == claim && len(u.Body) == body &&
-		!slices.ContainsFunc(u.Packets[:], func(p []byte) bool { return len(p) != submission.PacketSize }),
+		!slices.ContainsFunc(u.Packets[:], func(p []byte) bool { return len(p) != map[bool]int{true: submission.PacketSize}[u.Dealing != nil] }),
 		"invariant 3: the submission of client %d has a size of its own", u.client.number)
 	w.require(w.sent(u.client, u.Header.Round) == nil,
 		"invariant 3: client %d makes two headers for round %d", u.client.number, u.Header.Round)
 	previous := w.sent(u.client, u.Header.Round-1)
-	w.require(!u.counts || previous == nil || previous.post.Text != u.post.Text,
+	w.require(!u.counts || previous == nil || previous.post.Text != u.post.Text || w.fed.Lag() == 1,
 		"promise 4: client %d sends a post again in the very next round, %d", u.client.number, u.Header.Round)
+	w.require(u.Header.Round < uint64(len(w.bulletin))+w.fed.Lag(),
+		"promise 4: client %d takes part in round %d without a record that all in it must have", u.client.number, u.Header.Round)
 	w.recordUpload(u)
 }
 
 func (w *testCluster) checkReceipt(c *client, round uint64, servers []int) {
-	w.require(len(servers) >= federation.Quorum && admits(w.rounds[round], w.sent(c, round).member),
+	w.require(len(servers) >= federation.Quorum && w.admits(round, w.sent(c, round)),
 		"promise 2: client %d has a receipt for round %d, which has not admitted it", c.number, round)
 	w.logf("receipt: client %d, round %d", c.number, round)
 }
@@ -120,11 +121,15 @@ func (w *testCluster) checkSettled(c *client, r *record.Record, hadPost, publish
 	}
 }
 
+func abandoned(o record.Outcome) bool {
+	return o == record.GaveUp || o == record.Stalled || o == record.RootsLost
+}
+
 // checkEnd checks that the liars alone could not spoil the calm round, and that no post
 // has been lost. Every round before it is out by now.
 func (w *testCluster) checkEnd() {
 	last := w.rounds[w.calmRound]
-	w.require(last.Verdict.Outcome != record.GaveUp && last.Verdict.Outcome != record.Stalled,
+	w.require(!abandoned(last.Verdict.Outcome),
 		"progress: round %d was abandoned in the calm", w.calmRound)
 	for _, server := range w.round(w.calmRound).absent() {
 		w.require(w.servers[server-1].fault != honest, "progress: honest server %d was counted as absent in the calm", server)
@@ -134,19 +139,23 @@ func (w *testCluster) checkEnd() {
 			continue
 		}
 		u := w.sent(c, w.calmRound)
-		w.require(u != nil && admits(last, u.member),
+		w.require(w.admits(w.calmRound, u),
 			"progress: client %d was kept out of round %d in the calm", c.number, w.calmRound)
-		waiting := map[string]bool{}
-		for _, p := range c.run.outbox.Posts() {
-			waiting[p.Post().Text] = true
-		}
-		for _, text := range c.queued {
-			w.require(w.published[text] || waiting[text], "promise 2: %q is neither published nor waiting", text)
-		}
+		w.checkNothingIsLost(c)
 	}
 	for _, s := range w.servers {
 		if s.fault == honest {
 			w.checkErased(s)
 		}
+	}
+}
+
+func (w *testCluster) checkNothingIsLost(c *client) {
+	waiting := map[string]bool{}
+	for _, p := range c.run.outbox.Posts() {
+		waiting[p.Post().Text] = true
+	}
+	for _, text := range c.queued {
+		w.require(w.published[text] || waiting[text], "promise 2: %q is neither published nor waiting", text)
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -9,7 +10,6 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/client/session"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/update"
@@ -24,9 +24,11 @@ type client struct {
 	key    ed25519.PrivateKey
 	node
 	hostile    bool
-	attackRate float64 // the chance that an attacker's submission is an attack
-	floods     bool    // as an attacker, it posts in every round, to overflow the sheet
-	postRate   float64 // the chance that it writes a post in a round
+	attackRate float64   // the chance that an attacker's submission is an attack
+	floods     bool      // as an attacker, it posts in every round, to overflow the sheet
+	forged     []*upload // all that it has made as an attacker
+	entry      *server   // if set, where it next uploads as an attacker
+	postRate   float64   // the chance that it writes a post in a round
 
 	reads          bool
 	skew           time.Duration
@@ -42,7 +44,7 @@ type client struct {
 // An upload is a real submission, and the truth about it.
 type upload struct {
 	*submission.Submission
-	member receipt.SubmissionID
+	member claimID
 	client *client
 	roots  submission.Roots
 	seeds  [submission.Pairs]submission.Seed
@@ -51,7 +53,8 @@ type upload struct {
 	broken bool        // it is malformed in a way that nobody can cancel
 	inside any         // what else its kind knows of it
 
-	previous submission.Name // that a forged factored header names
+	previous submission.Name // that a forged header names
+	under    *upload         // if a forged claim is to be bare: an earlier one under the same dealing
 }
 
 func (c *client) public() ed25519.PublicKey { return c.key.Public().(ed25519.PublicKey) }
@@ -69,6 +72,7 @@ type clientRun struct {
 	sender  submission.Sender
 	conns   []*connEnd
 	wake    time.Time
+	visit   session.Visit
 }
 
 func (c *client) join() {
@@ -80,9 +84,10 @@ func (c *client) join() {
 func (c *client) start() {
 	w := c.w
 	s := &clientRun{client: c, outbox: must.Get(outbox.Parse(c.outboxSnapshot)),
-		sender: submission.Sender{Federation: w.fed.ID(), Key: c.key}}
+		sender: submission.Sender{Federation: w.fed.ID(), Key: c.key, Life: submission.Life(w.fed.Period)}}
+	s.outbox.UseRules(w.fed.Federation)
 	s.session = session.New(session.Config{
-		Federation: w.fed.Federation, Number: c.number, Confirmed: true, Reads: c.reads, Resume: s.outbox.Resume(),
+		Federation: w.fed.Federation, Key: c.key, Number: c.number, Confirmed: true, Reads: c.reads, Resume: s.outbox.Resume(),
 		Seed: [32]byte(w.bytes(32)), Network: s, Queue: s,
 	}, s.time())
 	c.run = s
@@ -91,12 +96,16 @@ func (c *client) start() {
 
 func (c *client) restart(down time.Duration) {
 	if c.run != nil {
-		for _, conn := range c.run.conns {
-			conn.Close()
-		}
-		c.run = nil
+		c.stop()
 		c.w.after(down, c.start)
 	}
+}
+
+func (c *client) stop() {
+	for _, conn := range c.run.conns {
+		conn.Close()
+	}
+	c.run = nil
 }
 
 func (c *client) time() session.Time {
@@ -105,7 +114,8 @@ func (c *client) time() session.Time {
 }
 
 func (s *clientRun) step(a session.Event) {
-	_, wake := s.session.Step(s.time(), a)
+	status, wake := s.session.Step(s.time(), a)
+	s.visit = status.Visit
 	if wake = wake.Add(-s.skew); !wake.Equal(s.wake) {
 		s.wake = wake
 		s.w.at(wake, func() {
@@ -157,7 +167,7 @@ func (s spyEncoder) Fill(d *submission.Draft, post *record.Padded) {
 	s.roots, s.seeds = d.Roots, d.Seeds
 }
 
-func (s *clientRun) Build(round uint64, terms record.Terms, cutOff time.Time, number uint32) (*submission.Submission, error) {
+func (s *clientRun) Build(round uint64, terms record.Terms, cutOff time.Time, number uint32, dealTo *session.SealingKeys) (*submission.Submission, error) {
 	w, table := s.w, s.w.kind.encoder(round, terms)
 	if w.chance(s.postRate) {
 		text := fmt.Sprintf("from client %d, before round %d", number, round)
@@ -177,7 +187,11 @@ func (s *clientRun) Build(round uint64, terms record.Terms, cutOff time.Time, nu
 	w.require(!slices.Contains(s.voided, post.ID), "promise 4: client %d sends a voided post again unasked", number)
 	u := &upload{client: s.client, post: post.Post(), counts: post.ID != 0}
 	s.sender.Previous = s.lastHeader
-	u.Submission = must.Get(s.sender.Build(round, number, spyEncoder{table, u}, terms.SealingKeys, &post.Padded))
+	if dealTo != nil {
+		u.Submission = must.Get(s.sender.Deal(round, number, spyEncoder{table, u}, *dealTo, &post.Padded))
+	} else {
+		u.Submission = must.Get(s.sender.Bare(round, number, spyEncoder{table, u}, &post.Padded))
+	}
 	s.lastHeader = submission.NameOf(u.Header.Hash())
 	s.outboxSnapshot = s.outbox.Snapshot()
 	w.kind.learn(u, terms)
@@ -193,8 +207,11 @@ func (s *clientRun) CopyFound() {
 	s.w.require(false, "promise 2: client %d takes its folder for a copy, and would keep its posts back", s.number)
 }
 
+func (s *clientRun) Yield(submission.Admission, bool) { s.CopyFound() }
+
 func (s *clientRun) Settle(res session.Result) {
-	s.outbox.Count(res.Record.Number, res.Missed, period, s.time().Wall)
+	s.sender.StepTo(res.Record.Number + 1)
+	s.outbox.Count(res.Record.Number, res.Missed, s.w.fed.Period, s.time().Wall)
 	id, published, _ := s.outbox.Settle(res.Record, outbox.Evidence{
 		Federation: s.w.fed.ID(), Included: res.Included, Digests: res.Digests, WholeTables: s.w.fed.Tables == federation.Whole,
 	})
@@ -207,12 +224,16 @@ func (s *clientRun) Settle(res session.Result) {
 }
 
 // attack has the attackers enter a round whose terms have just been published. They go
-// together, so that some buckets are large.
+// together, and in every second round to one entry, so that some buckets are large.
 func (w *testCluster) attack(round uint64, terms record.Terms) {
 	w.at(terms.Deadline.Add(-w.upTo(period*2/3)), func() {
 		// They may all keep their parts from one server, which then lacks most of a bucket.
 		victims := oneOf(w, nil, nil, []int{w.IntN(federation.Size)})
+		entry := oneOf(w, w.servers[:]...)
 		for _, c := range w.clients {
+			if c.entry = nil; round%2 == 0 {
+				c.entry = entry
+			}
 			if c.hostile && (w.calmRound == 0 || round <= w.calmRound) {
 				c.attack(round, terms, victims)
 			}
@@ -228,52 +249,105 @@ func (c *client) attack(round uint64, terms record.Terms, victims []int) {
 		if c.floods || w.chance(max(c.postRate, 0.5)*c.attackRate) {
 			u.post, u.counts = record.Post{Text: fmt.Sprint("spam ", w.Uint64()), Nonce: uint64(w.Uint32())}, true
 		}
-		draft := w.kind.forge(u, round, terms, malicious)
-		u.Submission, u.roots, u.seeds = draft.Seal(terms.SealingKeys), draft.Roots, draft.Seeds
-		w.recordUpload(u)
+		// Half its claims are bare: under a dealing that stands or, as an attack, under any.
+		usable := slices.DeleteFunc(slices.Clone(c.forged), func(e *upload) bool {
+			return e.Header.Round >= round || !w.stood[e.Header.Dealing] && !(malicious && w.chance(0.2))
+		})
+		if len(usable) > 0 && w.chance(0.5) {
+			u.under = usable[len(usable)-1]
+		}
+		c.forged = append(c.forged, w.forge(u, round, malicious))
 		return u
 	}
 	u, order := build(), w.Perm(federation.Size)
 	if victims != nil {
-		c.upload(u, victims, federation.Size)
+		c.upload(u, victims)
 		return
 	}
 	switch oneOf(w, "two headers", "few servers", "few servers", "half an upload", "", "") {
 	case "two headers":
 		if malicious {
 			other, cut := build(), 2+w.IntN(3)
-			c.upload(other, order[cut:], federation.Size)
-			c.upload(u, order[:cut*w.IntN(2)], federation.Size)
+			if u.Dealing != nil && other.Dealing != nil {
+				w.logf("dealt twice at once: client %d, round %d", c.number, round)
+			}
+			c.upload(other, order[cut:])
+			c.upload(u, order[:cut*w.IntN(2)])
 			return
 		}
 	case "few servers":
 		if malicious {
-			c.upload(u, order[:1+w.IntN(3)], federation.Size)
+			c.upload(u, order[:1+w.IntN(map[bool]int{false: 3, true: 5}[u.Dealing == nil])])
 			return
 		}
 	case "half an upload":
-		c.upload(u, nil, w.IntN(federation.Size))
+		raw := encode(wire.NewUpload(u.Submission))
+		c.send(oneOf(w, w.servers[:]...), u, oneOf(w, raw[:1+w.IntN(len(raw)-1)], w.flipBit(raw)))
 	}
-	c.upload(u, nil, federation.Size)
+	c.upload(u, nil)
 }
 
-// upload sends some entry a submission with only so many packets, without waiting to be
-// asked. The packets of the servers at some indices are corrupted.
-func (c *client) upload(u *upload, corrupted []int, packets int) {
-	w := c.w
-	conn := c.dial(oneOf(w, w.servers[:]...))
-	conn.Send(&wire.Offer{Header: u.Header.Bytes()})
-	if len(u.Body) > 0 {
-		conn.Send(&wire.Body{Bytes: u.Body})
+// newDraft starts a forged upload's draft.
+func (w *testCluster) newDraft(u *upload, round uint64) *submission.Draft {
+	d := submission.NewDraft(w.fed.ID(), round, u.client.number)
+	if u.under == nil {
+		u.deal(d)
+	} else {
+		d.Roots, d.Header.Dealing = u.under.roots, u.under.Header.Dealing
+		d.Roots.Step(round - u.under.Header.Round)
 	}
-	sealed := slices.Clone(u.Packets[:packets])
-	for i := range sealed {
-		if slices.Contains(corrupted, i) {
-			sealed[i] = w.flipBit(sealed[i])
+	copy(d.Header.Salt[:], u.previous[:])
+	d.DeriveSeeds()
+	return d
+}
+
+func (u *upload) deal(d *submission.Draft) {
+	d.Deal(u.client.key, submission.Life(u.client.w.fed.Period))
+}
+
+// forge completes u. It passes the audit unless it is malicious.
+func (w *testCluster) forge(u *upload, round uint64, malicious bool) *upload {
+	terms := w.rounds[round].Terms
+	draft := w.kind.forge(u, round, terms, malicious)
+	u.Submission, u.roots, u.seeds = draft.Seal(terms.SealingKeys), draft.Roots, draft.Seeds
+	w.recordUpload(u)
+	return u
+}
+
+// upload sends some entry a submission. For the servers at some indices, the MACs or the packets are spoiled.
+func (c *client) upload(u *upload, spoiled []int) {
+	c.uploadAt(cmp.Or(c.entry, oneOf(c.w, c.w.servers[:]...)), u, oneOf(c.w, "MAC", "packet", "root"), spoiled...)
+	c.entry = nil // which takes one upload only
+}
+
+func (c *client) uploadAt(entry *server, u *upload, how string, spoiled ...int) {
+	w, m := c.w, wire.NewUpload(u.Submission)
+	if m.Deal == nil {
+		how = "MAC"
+	}
+	for _, i := range spoiled {
+		switch w.logf("spoiled a %s: client %d, for server %d", how, c.number, i+1); how {
+		case "MAC":
+			m.MACs[i][0]++
+		case "packet":
+			copy(m.Deal.Packets[i][:], w.flipBit(u.Packets[i]))
+		case "root":
+			roots := u.roots.Of(i + 1)
+			roots[w.IntN(len(roots))][0]++
+			copy(m.Deal.Packets[i][:], roots.Seal(u.Header.Dealing, i+1, w.rounds[m.Round].Terms.SealingKeys[i]))
 		}
 	}
-	if packets > 0 {
-		conn.Send(&wire.Packets{Sealed: sealed})
+	c.send(entry, u, encode(m))
+}
+
+// send sends an entry the bytes of an Upload, and any body, without waiting to be asked.
+func (c *client) send(entry *server, u *upload, raw []byte) {
+	conn := c.dial(entry)
+	if len(u.Body) > 0 {
+		conn.Send(&wire.Offer{Round: u.Header.Round})
 	}
-	w.after(period/3, func() { conn.Close() })
+	if conn.transmit(raw); len(u.Body) > 0 {
+		conn.Send(&wire.Body{Bytes: u.Body})
+	}
+	c.w.after(period/3, func() { conn.Close() })
 }

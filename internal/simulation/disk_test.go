@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/record"
@@ -23,6 +24,25 @@ type disk struct {
 	files   map[fileName][][]byte
 	keys    map[uint64]sealingKey // by serial number
 	archive []archived
+	roots   map[uint64][]savedRoots // by file
+}
+
+const batchFile = "batches"
+
+// savedRoots are a record of package roots, and what it is of.
+type savedRoots struct {
+	record  []byte
+	dealing [32]byte
+	round   uint64
+}
+
+func (d *disk) hasRoots(dealing [32]byte, round uint64) bool {
+	for _, file := range d.roots {
+		if slices.ContainsFunc(file, func(s savedRoots) bool { return s.dealing == dealing && s.round <= round }) {
+			return true
+		}
+	}
+	return false
 }
 
 type fileName struct {
@@ -40,10 +60,12 @@ type archived struct {
 	source func() *update.Source
 }
 
-func newDisk() *disk { return &disk{files: map[fileName][][]byte{}, keys: map[uint64]sealingKey{}} }
+func newDisk() *disk {
+	return &disk{files: map[fileName][][]byte{}, keys: map[uint64]sealingKey{}, roots: map[uint64][]savedRoots{}}
+}
 
 func (d *disk) backup() *disk {
-	return &disk{d.height, maps.Clone(d.files), maps.Clone(d.keys), slices.Clip(d.archive)}
+	return &disk{d.height, maps.Clone(d.files), maps.Clone(d.keys), slices.Clip(d.archive), maps.Clone(d.roots)}
 }
 
 func (d *disk) sliceFiles() []fileName {
@@ -82,7 +104,7 @@ func (f fakeDisk) Failing() bool { return f.failing() }
 func (f fakeDisk) Load(ctx context.Context, round uint64, file string, size int) (records [][]byte, err error) {
 	f.maybeDelay()
 	for _, record := range f.disk.files[fileName{round, file}] {
-		f.w.require(len(record) == size,
+		f.w.require(size == 0 || len(record) == size,
 			"server %d wrote a record of %d bytes, and wants %d", f.number, len(record), size)
 		records = append(records, slices.Clone(record))
 	}
@@ -96,6 +118,9 @@ func (f fakeDisk) put(name fileName, records [][]byte) {
 
 func (f fakeDisk) Append(ctx context.Context, round uint64, file string, records ...[]byte) error {
 	name := fileName{round, file}
+	for i := 0; file == batchFile && i < len(records); i++ {
+		f.w.noteBatch(round, records[i])
+	}
 	return f.sync(ctx, len(records), func(i int) { f.put(name, append(slices.Clip(f.disk.files[name]), slices.Clone(records[i]))) })
 }
 
@@ -118,6 +143,30 @@ func (f fakeDisk) Erase(ctx context.Context, floor, next uint64) error {
 			return name.round < floor && (name.round < next || name.name != round.RecordFile)
 		})
 	})
+}
+
+func (f fakeDisk) LoadRoots(_ context.Context, found func(file uint64, records [][]byte)) error {
+	for _, file := range slices.Sorted(maps.Keys(f.disk.roots)) {
+		var records [][]byte
+		for _, saved := range f.disk.roots[file] {
+			records = append(records, saved.record)
+		}
+		found(file, records)
+	}
+	return nil
+}
+
+func (f fakeDisk) AppendRoots(ctx context.Context, file uint64, records [][]byte) error {
+	return f.sync(ctx, len(records), func(i int) {
+		saved, d := savedRoots{record: slices.Clone(records[i]), dealing: [32]byte(records[i][1:])}, submission.Context{}
+		coder.Parse(saved.record[33:][:submission.ContextSize], d.Serialize)
+		saved.round = d.First + uint64(saved.record[33+submission.ContextSize])
+		f.disk.roots[file] = append(slices.Clip(f.disk.roots[file]), saved)
+	})
+}
+
+func (f fakeDisk) EraseRoots(ctx context.Context, file uint64) error {
+	return f.sync(ctx, 1, func(int) { delete(f.disk.roots, file) })
 }
 
 // keyring is one run's [round.Keyring].

@@ -13,7 +13,7 @@
 //	go test ./internal/simulation -run Schedules -v -seed 1234            replay one, with its event log
 //	go run ./internal/mutate -defences simulation/                        see the checks fail
 //
-// Packages round, ledger, submission, update, session and outbox are the real ones, and
+// Packages round, ledger, submission, batch, roots, update, session and outbox are the real ones, and
 // so are the tables. These files stand for the rest:
 //
 //	scheduler_test.go  goroutines and the clock
@@ -23,8 +23,8 @@
 //	server_test.go     package server, which plugs those in
 //	client_test.go     package client, likewise; and the attackers
 //
-// The liars are in liar_test.go, one schedule's cluster is in cluster_test.go, and the checks in
+// The liars are in liar*_test.go, one schedule's cluster is in cluster_test.go, and the checks in
 // check_*_test.go. What liars and checks need to know of a kind of table is in the file of that
 // name, and for product shares in *_products_test.go. In stuck_test.go scripts get a round stuck, and in
-// widening_test.go they attack a widening.
+// widening_test.go they attack a widening. In long_test.go rounds last a day.
 package simulation

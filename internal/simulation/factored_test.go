@@ -14,7 +14,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/factored/tally"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/record"
@@ -73,14 +72,11 @@ func (*factoredTables) tagsStep() int               { return factored.StepTests 
 func (k *factoredTables) opensTexts(step int) bool  { return step >= k.tagsStep() }
 func (*factoredTables) learn(*upload, record.Terms) {}
 
-// checkBucketSignature has nothing to check: there are no sums, and admission has put the
-// seeds on three honest disks.
-func (*factoredTables) checkBucketSignature(*serverRun, uint64, uint32) {}
+// checkReceipts has nothing to check: there are no sums.
+func (*factoredTables) checkReceipts(*serverRun, uint64, uint32) {}
 
 func (k *factoredTables) forge(u *upload, round uint64, _ record.Terms, malicious bool) *submission.Draft {
-	d := submission.NewDraft(k.fed.ID(), round, u.client.number)
-	copy(d.Header.Salt[:], u.previous[:])
-	d.DeriveSeeds()
+	d := k.newDraft(u, round)
 	var text table.Text
 	if u.counts {
 		text = table.TextOf(u.post)
@@ -99,6 +95,7 @@ func (k *factoredTables) forge(u *upload, round uint64, _ record.Terms, maliciou
 		if earlier := k.round(round).uploads; malicious && len(earlier) > 0 {
 			d.Header.Claim, d.Header.Salt, d.Roots, u.broken = earlier[0].Header.Claim, earlier[0].Header.Salt, earlier[0].roots, true
 			d.DeriveSeeds()
+			u.deal(d)
 			if earlier[0].client == u.client {
 				u.post, u.counts, u.broken = earlier[0].post, earlier[0].counts, earlier[0].broken
 			}
@@ -113,7 +110,6 @@ func (k *factoredTables) forge(u *upload, round uint64, _ record.Terms, maliciou
 		copy(part, k.flipBit(part))
 		u.broken = true
 	}
-	d.Header.Sign(u.client.key)
 	return d
 }
 
@@ -121,7 +117,7 @@ func (k *factoredTables) expect(r ledger.View, buckets [][]*upload) *expectation
 	e, clients := &expectation{sizes: map[int]int{}}, slices.Concat(buckets...)
 	v := &e.verdict
 	v.Outcome, v.Participants = record.TooFew, len(clients)
-	contributions := slices.DeleteFunc(slices.Concat(r.Buckets...), func(m receipt.SubmissionID) bool { return k.uploads[m.Header] != nil })
+	contributions := slices.DeleteFunc(slices.Concat(r.Buckets...), func(ref submission.Ref) bool { return !isContributor(ref.Client) })
 	if len(contributions) <= federation.Faulty {
 		k.logf("too few contributions: round %d", r.Number)
 		return e

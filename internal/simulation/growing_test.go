@@ -7,11 +7,10 @@ import (
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
-	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// Two censors keep a source out, beside a third server that misses forwards and does not know it. The text shows
+// Two censors keep a source out, beside a third server that can open no packet and does not know it. The text shows
 // that the post was written before round 4, so it would point to the client that they let back in last.
 // After 20 rounds that no longer works, unless the source is told and sends the post all the same.
 func TestASourceThatIsKeptOutForLongIsAskedBeforeItsPostGoes(t *testing.T) {
@@ -20,8 +19,9 @@ func TestASourceThatIsKeptOutForLongIsAskedBeforeItsPostGoes(t *testing.T) {
 	playQuiet(t, "", federation.Factored, crowd, minCrowd, func(w *testCluster) {
 		source, keptOut := w.clients[0], true
 		w.servers[4].noClients, source.undecided = true, true
-		w.servers[4].noOffers = true // it may be the source's entry already
-		w.drops = func(_, to int, m wire.Message) bool { _, forward := m.(*wire.Forward); return forward && to == 5 }
+		w.servers[4].noUploads = true // it may be the source's entry already
+		w.spoilPackets(func(to int, _ uint64, _ uint32) bool { return to == 5 })
+		w.dealAgain(source)
 		w.leaveOut(func(client uint32) bool { return keptOut && client == source.number })
 		must.Get(0, source.run.outbox.Add(1, text, outbox.Guards{Crowd: outbox.AnyCrowd, NoWait: true}, source.time().Wall.Add(-period)))
 
@@ -36,7 +36,7 @@ func TestASourceThatIsKeptOutForLongIsAskedBeforeItsPostGoes(t *testing.T) {
 		keptOut = false
 		w.awaitRound(n + 3)
 		u := w.sent(source, uint64(n+3))
-		w.require(u != nil && admits(w.rounds[n+3], u.member), "the source is not back")
+		w.require(w.admits(uint64(n+3), u), "the source is not back")
 		posts := source.run.outbox.Posts()
 		w.require(!w.published[text] && len(posts) == 1 && posts[0].Kept() == outbox.Missed, "promise 4: the old post is not kept")
 

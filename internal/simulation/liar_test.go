@@ -9,7 +9,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -70,24 +70,31 @@ func (r *serverRun) corruptMessage(to *server, request, m wire.Message) []wire.M
 			p.Bytes = w.flipBit(p.Bytes)
 		}
 		m = &p
-	case *wire.BucketSignature:
-		m = &wire.BucketSignature{Bucket: original.Bucket, Signature: w.flipBit(original.Signature)}
+	case *wire.Receipts:
+		macs := slices.Clone(original.MACs)
+		macs[w.IntN(len(macs))][0]++
+		m = &wire.Receipts{Bucket: original.Bucket, MACs: macs[oneOf(w, 0, 0, 0, 1):]}
 	case *wire.Witness:
 		m = &wire.Witness{Fact: original.Fact, Hash: [32]byte(w.flipBit(original.Hash[:]))}
 	case *wire.Vouch:
 		m = &wire.Vouch{ToTheEnd: original.ToTheEnd, Able: !original.Able}
 	case *wire.Cosignature:
 		m = &wire.Cosignature{Lines: w.flipBit(original.Lines)}
-	case *wire.Forward:
-		f := *original
-		part := oneOf(w, &f.Header, &f.Packet, &f.Attachment, new([]byte))
-		*part, f.Delay = w.flipBit(*part), oneOf[uint32](w, 0, 5000)
-		m = &f
-	case *wire.Held:
-		h := *original
-		part := oneOf(w, &h.Header, &h.Seeds, &h.Attachment)
-		*part = w.flipBit(*part)
-		m = &h
+	case *wire.Batch:
+		b := *original
+		part := oneOf(w, &b.Body, &b.Packets, &b.Packets, new([]byte))
+		*part = oneOf(w, nil, w.flipBit(*part), w.flipBit(*part))
+		m = &b
+	case *wire.Roots:
+		dealings := slices.Clone(original.Dealings)
+		if len(dealings) > 0 {
+			d := &dealings[w.IntN(len(dealings))]
+			oneOf(w, d.Dealing.Key[:], d.Roots[w.IntN(len(d.Roots))][:])[0]++
+			w.logf("sent false roots: server %d", r.number)
+		}
+		m = &wire.Roots{Dealings: oneOf(w, nil, dealings, dealings)}
+	case *wire.Fragment:
+		m = &wire.Fragment{Client: original.Client, Bytes: w.flipBit(original.Bytes)}
 	case *wire.Data:
 		m = &wire.Data{Bytes: w.flipBit(original.Bytes)}
 	case *wire.Round:
@@ -127,12 +134,16 @@ func (r *serverRun) corruptClientMessages() func(wire.Message) []wire.Message {
 		case *wire.Status:
 			m = &wire.Status{Standing: federation.Enrolled, Client: original.Client,
 				Next: original.Next + oneOf[uint64](w, 0, 0, 9), Now: original.Now + oneOf[uint64](w, 0, 20_000),
-				Last: receipt.Admission{Round: original.Next + 2}} // as if the client's folder were an old copy
-		case *wire.OfferReply:
-			m = &wire.OfferReply{Round: original.Round,
-				Reply: oneOf(w, wire.Send, wire.Send, wire.Admitted, wire.Stalled, wire.Closed, wire.Refused)}
+				Last: submission.Admission{Round: original.Next + 2}} // as if the client's folder were an old copy
+		case *wire.UploadReply:
+			m = &wire.UploadReply{Round: original.Round,
+				Reply: oneOf(w, wire.Send, wire.Send, wire.Admitted, wire.Stalled, wire.Closed, wire.Refused, wire.Undealt)}
 		case *wire.Receipt:
-			m = oneOf[wire.Message](w, nil, &wire.Receipt{Round: original.Round, Bytes: w.flipBit(original.Bytes)})
+			forged := *original
+			for _, i := range w.Perm(federation.Size)[w.IntN(federation.Size):] {
+				forged.Add(i+1, submission.MAC(w.bytes(8)))
+			}
+			m = oneOf[wire.Message](w, nil, &forged)
 		case *wire.Update:
 			u := *original
 			part := oneOf(w, &u.Brief, &u.Details)
@@ -156,11 +167,16 @@ func (r *serverRun) probePeers() {
 			continue
 		}
 		n := oneOf(w, rounds...).Number
-		everyone := &wire.WantHeld{Round: n, Attachments: w.chance(0.5)}
-		for _, c := range w.clients {
-			everyone.Clients = append(everyone.Clients, c.number)
+		fragments, roots, batches := &wire.WantFragments{Round: n, Repair: w.chance(0.5)}, &wire.WantRoots{Round: n}, &wire.WantBatches{Round: n}
+		for _, u := range w.round(n).uploads[:min(len(w.round(n).uploads), wire.MaxFragments)] {
+			fragments.Claims = append(fragments.Claims, wire.ClaimID{Client: u.member.Client, Hash: u.member.Header})
+			roots.Dealings = append(roots.Dealings, u.Header.Dealing)
 		}
-		request := oneOf[wire.Message](w, everyone, everyone, &wire.WantSum{Round: n}, &wire.WantRecord{Round: n},
+		for _, b := range r.view(n).Batches {
+			batches.Hashes = append(batches.Hashes, b.Hash)
+		}
+		request := oneOf[wire.Message](w, fragments, roots, roots, batches, &wire.WantUnlogged{Round: n}, &wire.WantAttendance{Round: n},
+			&wire.WantSum{Round: n}, &wire.WantRecord{Round: n},
 			&wire.WantAudit{Round: n}, &wire.WantBucket{Round: n, Bucket: w.Uint32N(3)},
 			&wire.WantProducts{Round: n, First: w.Uint32N(4), Count: oneOf[uint32](w, 1, 1<<32-1), Offset: oneOf[uint32](w, 0, 7, 1<<32-1)},
 			&wire.Subscribe{Round: n + 2}, &wire.WantRounds{From: n}, &wire.Share{})
@@ -214,17 +230,24 @@ func (r *serverRun) submitFalseStatements() {
 		}
 		real := oneOf(w, rounds...).Number
 		n := oneOf(w, real, real, real, real+2, real-2, 1<<64-1)
-		switch oneOf(w, "holdings", "holdings", "close", "vote", "give up", "published", "key", "motion", "opened", "void", "audited", "absent") {
-		case "holdings":
-			r.submitUnchecked(ledger.Holdings{Round: n, Submissions: w.falseHoldings(real)})
+		open := rounds[max(len(rounds)-oneOf(w, 1, 2, 2), 0)]
+		if w.victim == nil && w.chance(0.3) { // three liars could admit anything, which would hide what their shares do
+			r.plantFalseBatch(open.Number)
+		}
+		switch oneOf(w, "passes", "passes", "close", "vote", "give up", "published", "key", "motion", "opened", "void", "audited", "absent") {
+		case "passes":
+			if w.victim == nil {
+				r.passAll(oneOf(w, open.Number, open.Number, n), open.Batches...)
+			}
 		case "close":
-			r.submitUnchecked([]ledger.Statement{ledger.Close{Round: n}, ledger.Stall{Round: n}}[n%2])
+			r.submitUnchecked(ledger.Close{Round: n, Absent: []uint8{0, ledger.AllAbsent}[n%2]})
 		case "absent": // liars name the same servers, so as to add up
-			r.submitUnchecked(ledger.Absent{Round: n, Servers: []uint8{127, 3, 96}[n%3]})
+			r.submitUnchecked(ledger.Close{Round: n, Absent: []uint8{127, 3, 96}[n%3]})
 		case "vote":
 			r.submitUnchecked(w.falseVote(ledger.VerdictVote{Round: n, Verdict: w.round(real).vote}))
 		case "give up":
 			r.submitUnchecked(ledger.GiveUp{Round: n})
+			r.submitUnchecked(ledger.Rootless{Round: n})
 		case "opened":
 			r.submitUnchecked(ledger.Opened{Round: n, Hash: [32]byte{1}})
 		case "audited":
@@ -241,19 +264,6 @@ func (r *serverRun) submitFalseStatements() {
 				Suspended: true, Version: 1, Expires: w.now.Add(period).Truncate(time.Second)})
 		}
 	}
-}
-
-// falseHoldings names headers that a liar may not hold, that are another round's
-// or another client's, or that do not exist.
-func (w *testCluster) falseHoldings(round uint64) (members []receipt.SubmissionID) {
-	for _, u := range slices.Concat(w.round(round).uploads, w.round(max(round, 1)-1).uploads) {
-		m := u.member
-		members = append(members, oneOf(w, m, m, m, receipt.SubmissionID{Client: m.Client}, receipt.SubmissionID{Client: m.Client + 1, Header: m.Header}))
-	}
-	members = append(members, receipt.SubmissionID{Client: oneOf(w, 0, 1, receipt.Contributor(1), 1<<32-1)})
-	members = slices.Repeat(members, 1+w.IntN(5))
-	shuffle(w, members)
-	return members
 }
 
 // hostileBlock is what a liar proposes. It leaves statements out, repeats them, replays

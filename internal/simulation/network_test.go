@@ -35,6 +35,9 @@ func (w *testCluster) reach(a, b *node) bool { return !w.healed(a, b).After(w.no
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 func (w *testCluster) latency() time.Duration {
+	if w.roundTrip > 0 {
+		return w.roundTrip / 2
+	}
 	if w.chance(0.2) {
 		return w.upTo(max(w.delay, 80*time.Millisecond))
 	}
@@ -65,6 +68,7 @@ type connEnd struct {
 func (w *testCluster) connect(from *node, to *server, serve func(r *serverRun, far *connEnd)) *connEnd {
 	near, far := &connEnd{w: w, node: from}, &connEnd{w: w, node: &to.node}
 	near.other, far.other = far, near
+	near.last, far.last = w.now.Add(w.roundTrip*5/2), w.now.Add(w.roundTrip*3) // TCP and TLS shake hands first
 	r := to.run
 	if r.dead || !w.reach(from, &to.node) {
 		near.cut = true
@@ -210,30 +214,3 @@ func (l fakePeers) Call(ctx context.Context, to int, request wire.Message, limit
 		err = reply(m)
 	}
 }
-
-// Push gives each forward a connection of its own, so that they overtake each other.
-func (l fakePeers) Push(to int, send func(wire.Sender) error) bool {
-	if l.chance(l.w.loss) {
-		return false
-	}
-	push := func() {
-		l.spawn(func() {
-			conn := l.dial(to)
-			conn.out = l.outgoingHook(l.w.servers[to-1], nil)
-			send(conn)
-			conn.Close()
-		})
-	}
-	if q := l.w.queues; q != nil && slices.Contains(q.entries, l.number) {
-		return q.add(l.w, l.number, to, push)
-	}
-	push()
-	return true
-}
-
-// LostTo notices only the losses that a script names, so that the schedules' lossy rounds are played to their end.
-func (l fakePeers) LostTo(time.Duration) []int { return l.w.lostTo[l.number] }
-
-func (l fakePeers) Unconfirmed() time.Duration  { return l.w.backlog }
-func (l fakePeers) Backlog() time.Duration      { return l.w.backlog }
-func (l fakePeers) RoundTrip(int) time.Duration { return l.w.backlog }

@@ -7,12 +7,9 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
+	"github.com/lanternwall/lanternwall/internal/batch"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
-	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -25,18 +22,35 @@ func (w *testCluster) censor(out func(client uint32) bool) {
 	w.leaveOut(out)
 }
 
-// leaveOut has servers 6 and 7 leave some clients out of their holdings.
+// leaveOut has servers 6 and 7 pass nothing of some clients.
 func (w *testCluster) leaveOut(out func(client uint32) bool) {
 	w.edits = func(r *serverRun, statement ledger.Statement) (withheld bool) {
-		e, ok := statement.(ledger.Holdings)
-		if !ok || r.number < 6 {
-			return false
+		e, ok := statement.(ledger.Answers)
+		if ok && r.number >= 6 {
+			r.passAllBut(e, out)
 		}
-		e.Submissions = slices.DeleteFunc(slices.Clone(e.Submissions), func(m receipt.SubmissionID) bool { return out(m.Client) })
-		if len(e.Submissions) > 0 {
-			r.submitUnchecked(e)
-		}
-		return true
+		return ok && r.number >= 6
+	}
+}
+
+// dealAgain restarts some clients, so that their next claims come with dealings, and need five passes.
+func (w *testCluster) dealAgain(clients ...*client) {
+	for _, c := range clients {
+		c.restart(0)
+	}
+	w.runUntil(w.now)
+}
+
+// playBareAndDealing plays a script twice: with clients that have dealt, and with clients that deal in round 4.
+func playBareAndDealing(t *testing.T, name string, kind federation.Tables, crowd, minCrowd int, script func(*testCluster)) {
+	for _, deals := range []bool{false, true} {
+		playQuiet(t, fmt.Sprint(name, ", dealing ", deals), kind, crowd, minCrowd, func(w *testCluster) {
+			if deals {
+				w.dealAgain(w.clients...)
+			}
+			script(w)
+			w.require((w.sent(w.clients[0], 4).Dealing != nil) == deals, "the script has not chosen whether client 1 deals")
+		})
 	}
 }
 
@@ -47,7 +61,7 @@ func (w *testCluster) awaitRound(n int) record.Verdict {
 }
 
 // The clients of server 1 miss round 4, and demote it. From then on only two servers are faulty.
-// A member makes an offer to server 1 in rounds 5 and 6, and not in round 7.
+// A member sends server 1 an upload that it does not take, in rounds 5 and 6, and not in round 7.
 func TestAMemberCannotAbortARoundAtAServerWithoutClients(t *testing.T) {
 	slowtest.Mark(t)
 	if testing.Short() {
@@ -62,28 +76,15 @@ func TestAMemberCannotAbortARoundAtAServerWithoutClients(t *testing.T) {
 				its = append(its, c.number)
 			}
 		}
-		w.drops = func(_, _ int, m wire.Message) bool {
-			forward, ok := m.(*wire.Forward)
-			return ok && slices.Contains(its, must.Get(submission.ParseHeader(forward.Header)).Client)
-		}
+		w.unheard = func(c *client, _ int) bool { return slices.Contains(its, c.number) }
 		w.require(w.awaitRound(4).Participants == 130-len(its), "the script has not kept %d clients out", len(its))
-		w.drops = nil
+		w.unheard = nil
 		offer := func(round uint64) {
-			terms := w.rounds[round].Terms
-			sender, table := submission.Sender{Federation: w.fed.ID(), Key: member.key}, encoder.For(w.fed.Federation, round, terms)
-			sub := must.Get(sender.Build(round, member.number, table, terms.SealingKeys, new(record.Padded)))
-			member.dial(empty).Send(&wire.Offer{Header: sub.Header.Bytes()})
+			member.dial(empty).Send(&wire.Upload{Round: round, Claim: make([]byte, w.format(round).Claim)})
 		}
 		offer(5)
 		w.awaitRound(5)
-		w.drops = func(from, _ int, m wire.Message) bool { _, vouch := m.(*wire.Vouch); return vouch && from >= 6 }
-		w.edits = func(r *serverRun, statement ledger.Statement) (withheld bool) {
-			e, ok := statement.(ledger.Close)
-			if ok && r.number >= 6 {
-				r.submitUnchecked(ledger.Stall(e))
-			}
-			return ok && r.number >= 6
-		}
+		w.stallOrNothing()
 		offer(6)
 		v := w.awaitRound(7)
 		w.require(v.Outcome == record.Published, "progress: round 7 is %v", v.Outcome)
@@ -98,7 +99,7 @@ func TestARoundIsNotThinnedByPortsThatGoSilentAfterItsFirstOffer(t *testing.T) {
 	playQuiet(t, "four ports", federation.Factored, 120, 100, func(w *testCluster) {
 		w.runUntil(w.rounds[4].Terms.Deadline.Add(-period * 68 / 100))
 		for _, s := range w.servers[:4] {
-			s.noOffers = true
+			s.noUploads = true
 		}
 		v := w.awaitRound(4)
 		w.require(v.Outcome != record.Published || v.Participants == 120, "stall: round 4 is published with %d of 120", v.Participants)
@@ -129,7 +130,7 @@ func (w *testCluster) wantEveryone(honest int) {
 func TestTwoCensorsBesideAServerThatIsDownKeepNobodyOut(t *testing.T) {
 	slowtest.Mark(t)
 	for keptOut, kind := range map[uint32]federation.Tables{6: federation.Whole, 24: federation.Factored} {
-		playQuiet(t, fmt.Sprint(keptOut), kind, 28, 2, func(w *testCluster) {
+		playBareAndDealing(t, fmt.Sprint(keptOut), kind, 28, 2, func(w *testCluster) {
 			w.censor(func(client uint32) bool { return client <= keptOut })
 			w.wantEveryone(28)
 		})
@@ -139,9 +140,9 @@ func TestTwoCensorsBesideAServerThatIsDownKeepNobodyOut(t *testing.T) {
 // The third server gets no uploads and does not notice. It vouches, and then fails.
 func TestCensorsGainNothingByAServerThatFailsAfterItHasVouched(t *testing.T) {
 	slowtest.Mark(t)
-	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+	playBareAndDealing(t, "", federation.Factored, 8, 2, func(w *testCluster) {
 		w.servers[4].noClients = true
-		w.drops = func(_, to int, m wire.Message) bool { return to == 5 && hasClientSeeds(m) }
+		w.drops = func(_, to int, m wire.Message) bool { return to == 5 && w.hasClientSeeds(m) }
 		w.leaveOut(func(client uint32) bool { return client <= 2 })
 		w.runUntil(w.rounds[4].Terms.Deadline.Add(-period / 10))
 		w.servers[4].gone = true
@@ -150,30 +151,29 @@ func TestCensorsGainNothingByAServerThatFailsAfterItHasVouched(t *testing.T) {
 	})
 }
 
-// censorBesideLostForwards has servers 6 and 7 censor, while server 5 gets no forward. Only the senders know that.
-func (w *testCluster) censorBesideLostForwards() {
+// censorBesideLostBatches has servers 6 and 7 censor, while server 5 gets no batch. No sender can tell.
+func (w *testCluster) censorBesideLostBatches() {
 	w.servers[4].noClients = true
-	w.drops = func(_, to int, m wire.Message) bool { _, forward := m.(*wire.Forward); return forward && to == 5 }
-	w.lostTo = map[int][]int{1: {5}, 2: {5}, 3: {5}, 4: {5}}
+	w.drops = func(_, to int, m wire.Message) bool { _, isBatch := m.(*wire.Batch); return isBatch && to == 5 }
 	w.leaveOut(func(client uint32) bool { return client <= 2 })
 }
 
-func TestCensorsGainNothingByAServerThatMissesForwards(t *testing.T) {
+func TestCensorsGainNothingByAServerThatMissesBatches(t *testing.T) {
 	slowtest.Mark(t)
-	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
-		w.censorBesideLostForwards()
+	playBareAndDealing(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+		w.censorBesideLostBatches()
 		w.wantEveryone(8)
 	})
 }
 
-// The censors leave two servers' Absents out of their blocks. Server 5 is the fifth to vote.
-func TestAServerThatMissesForwardsDoesNotCloseTheRoundForCensors(t *testing.T) {
+// The censors leave two servers' votes out of their blocks. Server 5 is the fifth to vote.
+func TestAServerThatMissesBatchesDoesNotCloseTheRoundForCensors(t *testing.T) {
 	slowtest.Mark(t)
-	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
-		w.censorBesideLostForwards()
+	playBareAndDealing(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+		w.censorBesideLostBatches()
 		w.keptFromBlocks = func(s ledger.Signed) bool {
-			_, absent := s.Statement.(ledger.Absent)
-			return absent && s.From > 2 && w.now.Before(w.rounds[4].Terms.Deadline.Add(4*time.Second))
+			_, vote := s.Statement.(ledger.Close)
+			return vote && (s.From == 3 || s.From == 4) && w.now.Before(w.rounds[4].Terms.Deadline.Add(period))
 		}
 		w.wantEveryone(8)
 	})
@@ -183,8 +183,8 @@ func TestAServerThatMissesForwardsDoesNotCloseTheRoundForCensors(t *testing.T) {
 // Server 4's clock is behind too.
 func TestCensorsGainNothingByDelayingTwoNames(t *testing.T) {
 	slowtest.Mark(t)
-	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
-		w.censorBesideLostForwards()
+	playBareAndDealing(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+		w.censorBesideLostBatches()
 		w.servers[3].skew = -period / 10
 		lost := w.drops
 		w.drops = func(from, to int, m wire.Message) bool {
@@ -195,19 +195,22 @@ func TestCensorsGainNothingByDelayingTwoNames(t *testing.T) {
 	})
 }
 
-// Server 6 takes no forward from servers 1 and 2, which name it. A member's submission has four holders.
+// Server 6 keeps its second Vouch from servers 1 and 2, which name it. A member's submission has four holders.
 // Neither liar names anyone, or votes.
 func TestLiarsCannotHoldARoundOpenByWithholdingNames(t *testing.T) {
 	slowtest.Mark(t)
 	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
-		w.lostTo = map[int][]int{1: {6}, 2: {6}}
+		w.drops = func(from, to int, m wire.Message) bool {
+			v, is := m.(*wire.Vouch)
+			return is && v.ToTheEnd && from == 6 && to <= 2
+		}
 		w.edits = func(r *serverRun, statement ledger.Statement) (withheld bool) {
 			_, vote := statement.(ledger.Close)
 			return vote && r.number >= 6
 		}
-		u, deadline := w.forgeSound(&upload{client: w.takeOver(0)}, 4), w.rounds[4].Terms.Deadline
+		u, deadline := w.forge(&upload{client: w.takeOver(0)}, 4, false), w.rounds[4].Terms.Deadline
 		w.runUntil(deadline.Add(-period / 2))
-		w.forwardOnlyTo(u, 1, 2, 3, 4)
+		w.giveOnlyTo(u, 1, 2, 3, 4)
 		w.wantEveryone(7)
 		late := w.rounds[4].Closed.Sub(deadline)
 		w.require(late > period/2, "the script has not made servers 1 and 2 wait")
@@ -216,32 +219,49 @@ func TestLiarsCannotHoldARoundOpenByWithholdingNames(t *testing.T) {
 	})
 }
 
-// No forward reaches server 5, and no server can tell.
+// Two clients' uploads reach only server 1, whose batches do not reach server 5. One entry may be a liar, so server 5 vouches.
 func TestCensorsGainNothingByLossesThatNobodyNotices(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "unnoticed-loss")
-	playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
-		w.censorBesideLostForwards()
-		w.lostTo = nil
-		w.wantEveryone(8)
-	})
+	for _, deals := range []bool{false, true} {
+		t.Run(fmt.Sprint("dealing ", deals), func(t *testing.T) {
+			if deals {
+				knownbug.Mark(t, "unnoticed-loss")
+			}
+			playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
+				if deals {
+					w.dealAgain(w.clients[:2]...)
+				}
+				w.unheard = func(c *client, server int) bool { return c.number <= 2 && server != 1 }
+				w.drops = func(from, to int, m wire.Message) bool { _, is := m.(*wire.Batch); return is && from == 1 && to == 5 }
+				w.leaveOut(func(client uint32) bool { return client <= 2 })
+				w.wantEveryone(8)
+			})
+		})
+	}
 }
 
 // The log needs the censors' votes, so they can leave any statement out of its blocks.
 func TestCensorsWhoChooseTheBlocksKeepNobodyOut(t *testing.T) {
 	slowtest.Mark(t)
-	isTarget := func(m receipt.SubmissionID) bool { return m.Client == 1 }
-	for name, refuses := range map[string]func(from int, e ledger.Statement) bool{
-		"one server's holdings": func(from int, e ledger.Statement) bool {
-			h, ok := e.(ledger.Holdings)
-			return ok && from == 4 && slices.ContainsFunc(h.Submissions, isTarget)
+	isTarget := func(i batch.Item) bool { return i.Client == 1 }
+	for name, refuses := range map[string]func(w *testCluster, from int, e ledger.Statement) bool{
+		"one server's passes": func(w *testCluster, from int, e ledger.Statement) bool {
+			answers, _ := e.(ledger.Answers)
+			return from == 4 && slices.ContainsFunc(passedIn(answers), func(i item) bool { return isTarget(w.rosters[i.batch].Items[i.place]) })
 		},
-		"who is absent": func(from int, e ledger.Statement) bool { _, ok := e.(ledger.Absent); return ok && from > 2 },
+		"every roster": func(_ *testCluster, _ int, e ledger.Statement) bool {
+			roster, _ := e.(ledger.Roster)
+			return slices.ContainsFunc(roster.Items, isTarget)
+		},
+		"who is absent": func(_ *testCluster, from int, e ledger.Statement) bool {
+			vote, _ := e.(ledger.Close)
+			return vote.Absent != 0 && from > 2
+		},
 	} {
-		playQuiet(t, name, federation.Factored, 8, 2, func(w *testCluster) {
+		playBareAndDealing(t, name, federation.Factored, 8, 2, func(w *testCluster) {
 			w.censor(func(client uint32) bool { return client == 1 })
 			until := w.rounds[4].Terms.Deadline.Add(period)
-			w.keptFromBlocks = func(s ledger.Signed) bool { return w.now.Before(until) && refuses(s.From, s.Statement) }
+			w.keptFromBlocks = func(s ledger.Signed) bool { return w.now.Before(until) && refuses(w, s.From, s.Statement) }
 			w.wantEveryone(8)
 		})
 	}
@@ -259,29 +279,37 @@ func TestLiarsAndMembersCannotAbortARoundByWhoIsAbsent(t *testing.T) {
 		"one is silent": func(from int, m *wire.Vouch) bool { return from == 7 && m.ToTheEnd },
 		"both are":      func(from int, _ *wire.Vouch) bool { return from >= 6 },
 	} {
+		var late time.Duration
 		playQuiet(t, name, federation.Factored, 10, 2, func(w *testCluster) {
 			w.drops = func(from, _ int, m wire.Message) bool {
 				vouch, isVouch := m.(*wire.Vouch)
-				_, isSeeds := m.(*wire.Held)
+				_, isSeeds := m.(*wire.Roots)
 				return isVouch && silent(from, vouch) || isSeeds && from >= 6
 			}
 			terms := w.rounds[4].Terms
 			w.servers[4].skew = -period / 5
 			for _, liar := range w.servers[5:] {
-				liar.run.submitUnchecked(ledger.Absent{Round: 4, Servers: 0b11111})
+				liar.run.submitUnchecked(ledger.Close{Round: 4, Absent: 0b11111})
 			}
 			for i, member := range w.clients[:4] { // its packets are good for 1 to 4 honest servers
 				member.restart(2 * period)
 				member.hostile = true
-				u := &upload{client: member}
-				draft := w.kind.forge(u, 4, terms, false)
-				u.Submission, u.roots, u.seeds = draft.Seal(terms.SealingKeys), draft.Roots, draft.Seeds
-				w.recordUpload(u)
+				u := w.forge(&upload{client: member}, 4, false)
 				spoilt := []int{1, 2, 3, 4}[i:]
-				w.at(terms.Deadline.Add(-time.Second), func() { member.upload(u, spoilt, federation.Size) })
+				w.at(terms.Deadline.Add(-time.Second), func() { member.uploadAt(oneOf(w, w.servers[:]...), u, "packet", spoilt...) })
 			}
 			w.wantEveryone(6)
-			w.require(w.now.Sub(terms.Deadline) < period*2/3, "progress: the round is out %v after its deadline", w.now.Sub(terms.Deadline))
+			late = w.now.Sub(terms.Deadline)
+			w.require(late < period, "progress: the round is out %v after its deadline", late)
+		})
+		t.Run(name+", in time", func(t *testing.T) {
+			if late < period*2/3 {
+				return
+			}
+			if name == "one is silent" {
+				knownbug.MarkShown(t, "slow-close")
+			}
+			t.Errorf("the round is out %v after its deadline", late)
 		})
 	}
 }

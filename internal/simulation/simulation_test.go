@@ -46,6 +46,8 @@ var coverageGoals = append(productGoals(),
 	"voided", "confirmed against votes to void", "took a confirmed record",
 	"admitted beside absent servers", "took a snapshot", "took a sum", "took a record", "repaired", "fetched a bucket's sums",
 	"caught a false share", "caught a false verdict", "caught a false receipt", "caught a false cosignature",
+	"admitted bare", "spoiled a MAC", "spoiled a packet", "spoiled a root", "dealt twice at once", "sent false roots", "caught a false batch",
+	"planted a batch for 0", "planted a batch for 1", "handed over a roster at the deadline", "fetched a batch from another than its entry",
 	"caught a false repair", "caught a false sum", "caught a false round", "caught a false request",
 )
 

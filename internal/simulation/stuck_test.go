@@ -10,9 +10,8 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/batch"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -28,9 +27,9 @@ func TestFiveOperatorsEndARoundWhoseSeedIsLost(t *testing.T) {
 	for seed := 1; seed <= 4; seed++ { // both kinds of table
 		playScript(t, seed, func(w *testCluster) {
 			w.servers[5].noClients, w.servers[6].noClients = true, true
-			w.drops = func(_, to int, m wire.Message) bool { return w.opensTexts(m) || to >= 6 && hasClientSeeds(m) }
+			w.drops = func(_, to int, m wire.Message) bool { return w.opensTexts(m) || to >= 6 && w.hasClientSeeds(m) }
 			stuck := w.awaitVerdictWithPosts()
-			w.drops = func(_, _ int, m wire.Message) bool { return w.opensTexts(m) || hasClientSeeds(m) }
+			w.drops = func(_, _ int, m wire.Message) bool { return w.opensTexts(m) || w.hasClientSeeds(m) }
 			for _, s := range w.servers[:3] {
 				s.rebuild()
 				w.runUntil(w.now.Add(period / 3))
@@ -148,20 +147,17 @@ func (w *testCluster) opensTexts(m wire.Message) bool {
 	return product || ok && w.kind.opensTexts(int(share.Step))
 }
 
-func hasClientSeeds(m wire.Message) bool {
-	var encoded []byte
+// hasClientSeeds reports whether a message has any part of a client's submission.
+func (w *testCluster) hasClientSeeds(m wire.Message) bool {
 	switch m := m.(type) {
-	case *wire.Forward:
-		encoded = m.Header
-	case *wire.Held:
-		encoded = m.Header
+	case *wire.Batch:
+		return slices.ContainsFunc(w.rosters[m.Hash].Items, func(i batch.Item) bool { return !isContributor(i.Client) })
+	case *wire.Roots:
+		return slices.ContainsFunc(m.Dealings, func(d wire.DealtRoots) bool { return !isContributor(d.Dealing.Client) })
+	case *wire.Fragment:
+		return m.Client != 0
 	}
-	header, err := submission.ParseHeader(encoded)
-	if err != nil {
-		return false
-	}
-	_, contribution := receipt.ContributorOf(header.Client)
-	return !contribution
+	return false
 }
 
 func (w *testCluster) commitFalseHashes() {

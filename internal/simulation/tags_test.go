@@ -37,9 +37,10 @@ func TestAnAuditedRoundWaitsAndComesOutWithFiveHonestServers(t *testing.T) {
 			w.servers[3].noClients, w.servers[4].noClients = true, true
 			w.drops = func(_, to int, m wire.Message) bool {
 				_, share := m.(*wire.Share)
-				_, held := m.(*wire.Held)
+				_, roots := m.(*wire.Roots)
+				_, fragment := m.(*wire.Fragment)
 				_, fetched := m.(*wire.Data)
-				return w.opensTags(m) || (to == 4 || to == 5) && (share || held || fetched || hasClientSeeds(m))
+				return w.opensTags(m) || (to == 4 || to == 5) && (share || roots || fragment || fetched || w.hasClientSeeds(m))
 			}
 			waiting := w.awaitAudit()
 			w.runUntil(w.now.Add(3 * period))

@@ -14,11 +14,16 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// crowdHasFallen is the checker's own reading of "A fallen crowd" in docs/protocol.md.
+// crowdHasFallen is the checker's own reading of "A fallen crowd" in docs/protocol/round.md.
 func (w *testCluster) crowdHasFallen(round uint64, crowd int) bool {
+	return w.crowdIsShort(round, round-1, crowd) && w.crowdIsShort(round, round-2, crowd)
+}
+
+// crowdIsShort goes by the verdicts up to the last.
+func (w *testCluster) crowdIsShort(round, last uint64, crowd int) bool {
 	var crowds []int
 	aborts, convicted := 0, 0
-	for n := int(round) - 1; n >= 2; n-- {
+	for n := int(last); n >= 2; n-- {
 		v := w.round(uint64(n)).verdict
 		if decided := w.rounds[n].Verdict; decided != nil {
 			v = *decided

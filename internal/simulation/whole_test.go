@@ -93,7 +93,7 @@ func (k wholeTables) learn(u *upload, terms record.Terms) {
 // at honest posts.
 func (k wholeTables) forge(u *upload, round uint64, terms record.Terms, malicious bool) *submission.Draft {
 	s := whole.For(k.fed.ID(), round, terms)
-	d, in := s.NewDraft(u.client.number), &wholeUpload{item: s.Shape.NewItem(u.post, u.counts, rand.Reader)}
+	d, in := &whole.Draft{Draft: k.newDraft(u, round), Scheme: s}, &wholeUpload{item: s.Shape.NewItem(u.post, u.counts, rand.Reader)}
 	u.inside = in
 	if malicious {
 		k.malform(u, s, k.round(round).uploads)
@@ -108,9 +108,10 @@ func (k wholeTables) forge(u *upload, round uint64, terms record.Terms, maliciou
 	} else if u.broken {
 		d.Roots[k.IntN(len(d.Roots))][0]++ // no longer the key of the ciphertext
 		d.DeriveSeeds()
+		u.deal(d.Draft)
 	}
 	d.Commit()
-	d.Sign(u.client.key)
+	d.Finish()
 	return d.Draft
 }
 
@@ -255,9 +256,9 @@ func interpolate(sent *shares) *share.Opened {
 	return opened
 }
 
-func (k wholeTables) checkBucketSignature(r *serverRun, round uint64, bucket uint32) {
+func (k wholeTables) checkReceipts(r *serverRun, round uint64, bucket uint32) {
 	saved := slices.ContainsFunc(r.disk.files[fileName{round, "sums"}], func(b []byte) bool { return binary.BigEndian.Uint32(b[len(b)-4:]) == bucket })
-	k.require(saved, "holding: server %d signs a bucket of round %d before its sum is on disk", r.number, round)
+	k.require(saved, "holding: server %d gives receipts for a bucket of round %d before its sum is on disk", r.number, round)
 }
 
 func (wholeTables) addQuadratic(b []byte, server, zero, other int) []byte {

@@ -266,3 +266,17 @@ func TestPostsThatTheWiderSheetsDoNotGiveAreKept(t *testing.T) {
 		w.require(len(w.published) == v.Count, "promise 4: a text that may have been read in a stuck cell has gone again unasked")
 	})
 }
+
+// The liars' product shares lie on a false quartic with those of servers 1 to 4, and server 5's are late.
+func TestSixProductSharesThatAgreeAreNotBelieved(t *testing.T) {
+	playWidening(t, "", 6, func(w *testCluster, k *factoredTables) {
+		w.servers[5].fault, w.servers[6].fault = lies, lies
+		k.liarsCommit, k.WidenAbove = "false", 0
+		w.drops = func(from, _ int, m wire.Message) bool { return from == 5 && isProduct(m, 0) }
+		w.begin()
+		w.await("the round is decided", func() bool { return len(w.rounds) > widened && w.rounds[widened].Verdict != nil })
+		w.runUntil(w.now.Add(period / 3))
+		w.heal()
+		w.require(w.awaitRound(widened).Count == 6, "promise 2: the round lacks posts")
+	})
+}

@@ -24,7 +24,7 @@ type parting struct {
 }
 
 // TestTrapSeizedMemory reads all of a client process's memory after three rounds,
-// and looks for every seed, every used root and every used secret of its chains.
+// and looks for every seed, every used root and every key of its packets and MACs.
 func TestTrapSeizedMemory(t *testing.T) { forEachKind(t, 2, searchSuspect) }
 
 func searchSuspect(t *testing.T, f *client) {
@@ -50,14 +50,21 @@ func searchSuspect(t *testing.T, f *client) {
 		t.Fatal("the search does not find even what is there")
 	}
 	for step, sub := range p.Sent {
-		for i, packet := range sub.Packets {
-			seeds, err := f.secrets[i].Unseal(sub.Header, i+1, packet)
+		for i, packet := range p.Sent[0].Packets {
+			roots, err := f.secrets[i].Unseal(p.Sent[0].Dealing, i+1, packet)
 			if err != nil {
 				t.Fatal(err)
 			}
-			for n, secret := range append(seeds[:], f.secrets[i].Used(sub.Header, packet)...) {
+			var seeds submission.Seeds
+			roots.Step(uint64(step))
+			roots.Seeds(sub.Header, i+1, &seeds)
+			secrets := append(seeds[:], submission.Seed(roots.MACKey(sub.Header, i+1)))
+			for _, root := range roots {
+				secrets = append(secrets, submission.Seed(root))
+			}
+			for n, secret := range append(secrets, f.secrets[i].PacketSecrets(sub.Header.Dealing, i+1, packet)...) {
 				if bytes.Contains(memory, secret[:]) {
-					t.Errorf("secret %d of server %d's packet %d is still in memory", n, i+1, step)
+					t.Errorf("secret %d of server %d in round %d is still in memory", n, i+1, step)
 				}
 			}
 		}
@@ -66,7 +73,7 @@ func searchSuspect(t *testing.T, f *client) {
 
 func playSuspect(f *client) {
 	gob.NewDecoder(os.Stdin).Decode(&f.terms.SealingKeys)
-	// A real client collects in the middle of Build, too.
+	// A real client collects in the middle of a submission, too.
 	var built atomic.Bool
 	var collector sync.WaitGroup
 	collector.Go(func() {
@@ -74,7 +81,13 @@ func playSuspect(f *client) {
 			runtime.GC()
 		}
 	})
-	p := parting{Sent: []*submission.Submission{f.next(""), f.next("a post"), f.next("")}, Decoy: f.Dealer.Secret()}
+	// Nothing else runs on the builder's stack, to overwrite by chance what was left there.
+	done := make(chan parting)
+	go func() {
+		done <- parting{Sent: []*submission.Submission{f.next(""), f.next("a post"), f.next("")}, Decoy: f.Secret()}
+		select {}
+	}()
+	p := <-done
 	built.Store(true)
 	collector.Wait()
 	runtime.GC()

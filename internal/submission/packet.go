@@ -1,131 +1,94 @@
 package submission
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/hpke"
 	"crypto/mlkem"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
-	"slices"
+	"errors"
+	"fmt"
 )
 
-// This file seals roots (docs/protocol.md, "Packets"). One HPKE encapsulation
-// starts a hash chain of secrets, and each submission uses up one secret. Every packet
-// repeats the encapsulation, so a server needs nothing but its sealing key to open a packet.
+// This file seals a server's roots, and opens them (docs/protocol/submissions.md, "Packets").
 
 const (
-	encapsulationSize = mlkem.CiphertextSize768 + 32
-	// sealedRootsSize is the length of what stays the same until roots are dealt again: an
-	// encapsulation, a step, a nonce, the roots and the cipher's tag.
-	sealedRootsSize = encapsulationSize + 1 + 12 + SeedsSize + 16
-	macSize         = 16
-	// PacketSize is the length of a packet.
-	PacketSize = sealedRootsSize + macSize
-
-	// maxSteps is how many submissions a chain lasts for, and so a root. It bounds a server's
-	// work on a packet, and how far ahead a copy of a client's memory can read.
-	maxSteps = 16
+	// SealingKeySize is the length of a public sealing key: ML-KEM-768, then X25519.
+	SealingKeySize = mlkem.EncapsulationKeySize768 + 32
+	// PacketSize is the length of a packet: an encapsulation, the roots and the cipher's tag.
+	PacketSize = mlkem.CiphertextSize768 + 32 + RootsSize + 16
 )
 
 // The HPKE suite.
 var (
 	kem  = hpke.MLKEM768X25519()
 	kdf  = hpke.HKDFSHA256()
-	aead = hpke.ExportOnly()
+	aead = hpke.AES256GCM()
 )
 
-// A ratchet is one of a chain's secrets, or a pair's root. Its later values follow from it, and its
-// earlier ones do not.
-type ratchet [32]byte
-
-// startRatchet returns the first secret of an HPKE sender's or recipient's chain.
-func startRatchet(export func(string, int) ([]byte, error)) (ratchet, error) {
-	secret, err := export(labelChainStart, len(ratchet{}))
-	if err != nil {
-		return ratchet{}, err
-	}
-	defer clear(secret)
-	return ratchet(secret), nil
+// packetInfo binds a packet to a dealing and a server.
+func packetInfo(dealing [32]byte, server int) []byte {
+	return append(append([]byte(labelPacket), dealing[:]...), byte(server))
 }
 
-// advance overwrites r with the next secret.
-func (r *ratchet) advance(label string) {
-	var buffer [64]byte
-	defer clear(buffer[:])
-	*r = sha256.Sum256(append(append(buffer[:0], label...), r[:]...))
-}
-
-// cipher returns the cipher of one packet. Its nonce is random, because a client
-// whose memory is cloned or rolled back, as with a virtual machine, uses r twice.
-func (r *ratchet) cipher() cipher.AEAD {
-	var buffer [64]byte
-	defer clear(buffer[:])
-	key := sha256.Sum256(append(append(buffer[:0], labelPacket...), r[:]...))
-	defer clear(key[:])
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		panic(err) // the key has the right size
-	}
-	gcm, err := cipher.NewGCMWithRandomNonce(block)
-	if err != nil {
-		panic(err) // the block cipher is AES
-	}
-	return gcm
-}
-
-// mac returns the MAC that tells a server that the chain's owner made the header with that hash.
-func (r *ratchet) mac(header [32]byte) []byte {
-	var buffer [96]byte
-	defer clear(buffer[:])
-	sum := sha256.Sum256(append(append(append(buffer[:0], labelMAC...), header[:]...), r[:]...))
-	return sum[:macSize]
-}
-
-// chainInfo binds a chain to a federation, a client and a server.
-func (h *Header) chainInfo(server int) []byte {
-	b := append([]byte(labelChain), h.Federation[:]...)
-	return append(binary.BigEndian.AppendUint32(b, h.Client), byte(server))
-}
-
-// A chain is the hash chain with which a client seals one server's packets.
-type chain struct {
-	contextHash   [32]byte // the hash of the info and the sealing key
-	encapsulation []byte   // nil if that key is missing or unusable
-	step          uint8
-	secret        ratchet // for the next submission
-}
-
-// renew starts the chain afresh unless it can go on, and reports whether it did.
-func (c *chain) renew(info, sealingKey []byte) bool {
-	contextHash := sha256.Sum256(slices.Concat(info, sealingKey))
-	if contextHash == c.contextHash && c.step < maxSteps {
-		return false
-	}
-	*c = chain{contextHash: contextHash}
+// Seal returns a server's packet of the dealing with that hash. If the sealing key is missing or
+// unusable, the packet is random bytes: one faulty server must not keep a client out of a round.
+func (r *ServerRoots) Seal(dealing [32]byte, server int, sealingKey []byte) []byte {
+	plain := r.Append(make([]byte, 0, RootsSize))
+	defer clear(plain)
 	if key, err := kem.NewPublicKey(sealingKey); err == nil {
-		if encapsulation, sender, err := hpke.NewSender(key, kdf, aead, info); err == nil {
-			if c.secret, err = startRatchet(sender.Export); err == nil {
-				c.encapsulation = encapsulation
-			}
+		if packet, err := hpke.Seal(key, kdf, aead, packetInfo(dealing, server), plain); err == nil {
+			return packet
 		}
 	}
-	return true
+	packet := make([]byte, PacketSize)
+	rand.Read(packet)
+	return packet
 }
 
-// seal returns a server's packet, less its MAC. If the server's sealing key is missing or unusable,
-// the packet is random bytes: one faulty server must not keep a client out of a round.
-func (c *chain) seal(roots *Roots, server int) []byte {
-	packet := make([]byte, sealedRootsSize)
-	if c.encapsulation == nil {
-		rand.Read(packet)
-		return packet
+// A SealingSecret opens the packets sent to one of a server's sealing keys. It
+// may be used by many goroutines at once.
+type SealingSecret struct{ key hpke.PrivateKey }
+
+// NewSealingSecret returns the secret with that key, which must be of the suite's KEM.
+func NewSealingSecret(key hpke.PrivateKey) *SealingSecret { return &SealingSecret{key} }
+
+// GenerateSealingKey returns a new sealing key.
+func GenerateSealingKey() (secret, public []byte) {
+	secret = make([]byte, 32)
+	rand.Read(secret)
+	s, err := ParseSealingSecret(secret)
+	if err != nil {
+		panic(err) // any 32 bytes are a secret
 	}
-	plain := make([]byte, 0, SeedsSize)
-	for _, pair := range PairsOf(server) {
-		plain = append(plain, roots[pair][:]...)
+	return secret, s.Public()
+}
+
+// ParseSealingSecret expands a secret made by GenerateSealingKey.
+func ParseSealingSecret(secret []byte) (*SealingSecret, error) {
+	key, err := kem.NewPrivateKey(secret)
+	if err != nil {
+		return nil, fmt.Errorf("reading a sealing secret: %w", err)
+	}
+	return &SealingSecret{key}, nil
+}
+
+// Public returns the key to which clients seal.
+func (s *SealingSecret) Public() []byte { return s.key.PublicKey().Bytes() }
+
+// Unseal opens a server's packet, and returns its roots at the dealing's first round if each leads
+// to its end. It does not check the signature. The caller overwrites the roots after use.
+func (s *SealingSecret) Unseal(d *Dealing, server int, packet []byte) (*ServerRoots, error) {
+	if len(packet) != PacketSize {
+		return nil, fmt.Errorf("a packet must be %d bytes long", PacketSize)
+	}
+	plain, err := hpke.Open(s.key, kdf, aead, packetInfo(d.Hash(), server), packet)
+	if err != nil {
+		return nil, fmt.Errorf("opening a packet: %w", err)
 	}
 	defer clear(plain)
-	return c.secret.cipher().Seal(append(append(packet[:0], c.encapsulation...), c.step), nil, plain, nil)
+	roots := new(ServerRoots)
+	roots.Set((*[RootsSize]byte)(plain))
+	if !d.Leads(server, roots) {
+		return nil, errors.New("the packet holds a root that its dealing does not name")
+	}
+	return roots, nil
 }

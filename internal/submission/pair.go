@@ -7,6 +7,8 @@ const (
 	Servers = federation.Size
 	// Pairs is the number of pairs of servers.
 	Pairs = Servers * (Servers - 1) / 2
+
+	heldPairs = (Servers - 1) * (Servers - 2) / 2 // that leave out one given server
 )
 
 // A Pair is two servers. Pairs are numbered from 0 in the order {1,2}, {1,3}, …, {1,7}, {2,3}, …,
@@ -28,13 +30,18 @@ func (p Pair) Servers() (a, b int) { return pairMembers[p][0], pairMembers[p][1]
 // Has reports whether server is one of the two, and so must not see p's seed.
 func (p Pair) Has(server int) bool { return pairMembers[p][0] == server || pairMembers[p][1] == server }
 
-// PairsOf returns, in order, the pairs whose seeds a server holds.
-func PairsOf(server int) [len(Seeds{})]Pair {
-	held := make([]Pair, 0, Pairs)
-	for p := range Pair(Pairs) {
-		if !p.Has(server) {
-			held = append(held, p)
+var pairsOf = func() (all [Servers][heldPairs]Pair) {
+	for i := range all {
+		var held []Pair
+		for p := range Pair(Pairs) {
+			if !p.Has(i + 1) {
+				held = append(held, p)
+			}
 		}
+		all[i] = [heldPairs]Pair(held)
 	}
-	return [len(Seeds{})]Pair(held)
-}
+	return all
+}()
+
+// PairsOf returns, in order, the pairs whose roots and seeds a server holds.
+func PairsOf(server int) [heldPairs]Pair { return pairsOf[server-1] }

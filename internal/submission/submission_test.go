@@ -3,7 +3,6 @@ package submission
 import (
 	"bytes"
 	"crypto/ed25519"
-	"math/bits"
 	"slices"
 	"testing"
 
@@ -11,21 +10,20 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-var (
-	clientKey    = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{7}, ed25519.SeedSize))
-	clientPublic = clientKey.Public().(ed25519.PublicKey)
-)
+var clientKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{7}, ed25519.SeedSize))
 
-// A fixture is a client, a round, and its servers' sealing keys.
+const life = 12
+
+// A fixture is client 1, its last round, and its servers' sealing keys.
 type fixture struct {
 	Sender
-	Round   uint64
+	last    uint64
 	secrets [Servers]*SealingSecret
 	keys    [Servers][]byte
 }
 
-func newFixture(testing.TB) *fixture {
-	f := &fixture{Sender: Sender{Federation: [32]byte{1}, Key: clientKey}, Round: 7}
+func newFixture() *fixture {
+	f := &fixture{Sender: Sender{Federation: [32]byte{1}, Key: clientKey, Life: life}, last: 6}
 	for i := range f.keys {
 		secret, public := GenerateSealingKey()
 		f.secrets[i], f.keys[i] = must.Get(ParseSealingSecret(secret)), public
@@ -33,34 +31,52 @@ func newFixture(testing.TB) *fixture {
 	return f
 }
 
-// plain is an encoder whose claim is always the same.
+// plain is an encoder whose claim is always the same, and as long as a factored table's.
 type plain struct{ Encoder }
 
-func (plain) Fill(d *Draft, _ *record.Padded) { d.Header.Claim = []byte("a claim") }
+func (plain) Fill(d *Draft, _ *record.Padded) { d.Header.Claim = make([]byte, 600) }
 
-func (f *fixture) build(_ testing.TB, client uint32) *Submission {
-	return must.Get(f.Build(f.Round, client, plain{}, f.keys, nil))
+func (f *fixture) deal() *Submission {
+	f.last++
+	return must.Get(f.Deal(f.last, 1, plain{}, f.keys, nil))
 }
 
-func (f *fixture) draft(client uint32) *Draft {
-	d := NewDraft(f.Federation, f.Round, client)
-	plain{}.Fill(d, nil)
-	return d
+func (f *fixture) bare() *Submission {
+	f.last++
+	return must.Get(f.Bare(f.last, 1, plain{}, nil))
 }
 
-// fixedDraft is the same in every process, so that a fuzzer's inputs can be kept.
+// unseal returns a server's roots of a submission's dealing, at a round.
+func (f *fixture) unseal(dealt *Submission, server int, round uint64) *ServerRoots {
+	roots := must.Get(f.secrets[server-1].Unseal(dealt.Dealing, server, dealt.Packets[server-1]))
+	roots.Step(round - dealt.Dealing.First)
+	return roots
+}
+
+func passes(roots *ServerRoots, h *Header, server int, mac MAC) bool {
+	key := roots.MACKey(h, server)
+	return key.Upload(h.Hash()).Equal(mac)
+}
+
+// fixedDraft is the same in every process, for the vectors, and so that a fuzzer's inputs can be kept.
 func fixedDraft() *Draft {
-	d := NewDraft([32]byte{}, 0, 1)
-	d.Roots, d.Header.Salt = Roots{}, [saltSize]byte{}
+	d := NewDraft([32]byte(bytes.Repeat([]byte{1}, 32)), 5, 9)
+	for pair := range d.Roots {
+		d.Roots[pair] = Root(bytes.Repeat([]byte{byte(pair)}, 32))
+	}
+	d.Header.Salt = [SaltSize]byte(bytes.Repeat([]byte{2}, SaltSize))
 	d.DeriveSeeds()
+	d.Deal(clientKey, life)
 	return d
 }
 
 func TestNoPairOfServersHasEverySeed(t *testing.T) {
-	d := newFixture(t).draft(1)
+	d := NewDraft([32]byte{}, 1, 1)
 	for pair := range Pair(Pairs) {
 		for server := 1; server <= Servers; server++ {
-			if slices.Contains(d.Held(server).Seeds[:], d.Seeds[pair]) == pair.Has(server) {
+			roots := d.Roots.Of(server)
+			if slices.Contains(d.Held(server).Seeds[:], d.Seeds[pair]) == pair.Has(server) ||
+				slices.Contains(roots[:], d.Roots[pair]) == pair.Has(server) {
 				t.Errorf("server %d and the seed of pair %d", server, pair)
 			}
 		}
@@ -71,186 +87,167 @@ func TestNoPairOfServersHasEverySeed(t *testing.T) {
 	}
 }
 
-func TestEveryByteOfAHeaderIsSignedAndHashed(t *testing.T) {
-	h := newFixture(t).build(t, 1).Header
-	for i := range h.Bytes() {
-		b := h.Bytes()
-		b[i] ^= 1
-		if other, err := ParseHeader(b); err == nil && (other.Verify(clientPublic) || other.Hash() == h.Hash()) {
-			t.Errorf("byte %d can be changed", i)
+// spy is [plain], and keeps the seeds.
+type spy struct {
+	plain
+	draft *Draft
+}
+
+func (s spy) Fill(d *Draft, post *record.Padded) { s.plain.Fill(d, post); *s.draft = *d }
+
+func TestADealingServesItsRoundsUsedOrNot(t *testing.T) {
+	f := newFixture()
+	dealt := f.deal()
+	first := dealt.Dealing.First
+	for _, round := range []uint64{first + 1, first + 5, first + life - 1} {
+		var d Draft
+		sub := must.Get(f.Bare(round, 1, spy{draft: &d}, nil))
+		if sub.Dealing != nil || sub.Packets[0] != nil || sub.Header.Dealing != dealt.Dealing.Hash() || !dealt.Dealing.Context().Covers(round) {
+			t.Fatalf("the claim of round %d is not a bare one of that dealing", round)
+		}
+		for server := 1; server <= Servers; server++ {
+			var seeds Seeds
+			roots := f.unseal(dealt, server, round)
+			if roots.Seeds(sub.Header, server, &seeds); seeds != *d.Held(server).Seeds || !passes(roots, sub.Header, server, sub.MACs[server-1]) {
+				t.Errorf("server %d has other seeds, or another MAC, in round %d", server, round)
+			}
+		}
+		if _, err := f.Bare(round, 1, plain{}, nil); err != ErrUndealt {
+			t.Errorf("a second claim for round %d: %v", round, err)
 		}
 	}
-	if h.Verify(nil) {
-		t.Error("verified without a key")
+	if f.Serves(first+life, 1) || f.roots != (Roots{}) || dealt.Dealing.Context().Covers(first+life) || dealt.Dealing.Context().Covers(first-1) {
+		t.Error("the dealing reaches beyond its rounds")
 	}
 }
 
-func TestTrapClientDealsDifferentSeeds(t *testing.T) {
-	f := newFixture(t)
-	d := f.draft(1)
-	for i, pair := range PairsOf(2) {
-		other := *d
-		other.Roots[pair][31]++
-		if _, err := f.secrets[1].Unseal(d.Header, 2, other.Packet(2, f.keys[1])); err == nil {
-			t.Errorf("seed %d is not checked", i)
+func TestASenderRefusesWhatItHasNoRootsFor(t *testing.T) {
+	f := newFixture()
+	if f.Serves(0, 0) {
+		t.Error("it serves before it has dealt")
+	}
+	f.deal()
+	if !f.Serves(f.last+1, 1) || f.Serves(f.last+1, 2) || f.Serves(f.last+life, 1) {
+		t.Error("its dealing does not end with its number, or with its life")
+	}
+	for _, s := range []Sender{{Key: clientKey}, {Key: clientKey, Life: MaxLife + 1}, {Life: 1}} {
+		if _, err := s.Deal(1, 1, plain{}, f.keys, nil); err == nil {
+			t.Errorf("it deals for %d rounds, with a key of %d bytes", s.Life, len(s.Key))
 		}
 	}
-	if d.Header.CheckSeed(-1, Seed{}) || d.Header.CheckSeed(Pairs, Seed{}) {
-		t.Error("a seed of no pair passed")
+}
+
+// gives reports whether some roots, or any later ones, give a submission's MAC, and so its seeds.
+func gives(roots ServerRoots, sub *Submission) bool {
+	for range 3 * life {
+		if passes(&roots, sub.Header, 1, sub.MACs[0]) {
+			return true
+		}
+		roots.Step(1)
+	}
+	return false
+}
+
+// A hostile entry has recorded every submission, and then gets the client's memory.
+func TestTrapSeizedClient(t *testing.T) {
+	f := newFixture()
+	sent := []*Submission{f.deal(), f.bare(), f.bare()}
+	seized, resting := f.Sender, f.Sender
+	resting.StepTo(f.last + 3) // it sits out two rounds, in which a copy takes part
+	resting.StepTo(f.last)
+	for len(sent) < life {
+		sent = append(sent, f.bare())
+	}
+	// It does read what is left of the dealing's life, which shows that the search works.
+	for i, sub := range append(sent, f.deal(), f.bare()) {
+		if gives(seized.roots.Of(1), sub) != (3 <= i && i < life) || gives(resting.roots.Of(1), sub) != (5 <= i && i < life) {
+			t.Errorf("submission %d is open when it should be shut, or the other way round", i)
+		}
+	}
+}
+
+// Whoever has a server's key, and recorded its packet, has the roots in it. They must be
+// of no use once the client has dealt again, even to the same keys.
+func TestTrapRootsOutliveADealing(t *testing.T) {
+	f := newFixture()
+	dealt := f.deal()
+	stolen := *f.unseal(dealt, 1, f.last)
+	if !gives(stolen, f.bare()) || gives(stolen, f.deal()) || gives(stolen, f.bare()) {
+		t.Error("the roots did not end just with their dealing")
+	}
+}
+
+func TestTrapSeedsLeadToLaterOnes(t *testing.T) {
+	f := newFixture()
+	first, second := f.deal(), f.bare()
+	var seeds Seeds
+	f.unseal(first, 1, first.Header.Round).Seeds(first.Header, 1, &seeds)
+	var asRoots ServerRoots
+	for i := range seeds {
+		asRoots[i] = Root(seeds[i])
+	}
+	if gives(asRoots, second) {
+		t.Error("a round's seeds open the next round")
+	}
+}
+
+// A virtual machine resumed twice from one image uses its roots twice.
+func TestTrapClonedClient(t *testing.T) {
+	f := newFixture()
+	f.Previous = NameOf(f.deal().Header.Hash())
+	clone := f.Sender
+	a, b := f.BareDraft(f.last+1), clone.BareDraft(f.last+1)
+	for pair := range a.Seeds {
+		if a.Roots[pair] != b.Roots[pair] || a.Seeds[pair] == b.Seeds[pair] {
+			t.Errorf("the seed of pair %d serves two headers", pair)
+		}
+	}
+	if a.Redraw(); !a.Header.MayFollow(f.Previous) || a.Header.MayFollow(NameOf(b.Header.Hash())) || !new(Header).MayFollow(f.Previous) {
+		t.Error("the salt does not name the claim before")
+	}
+	if f.DealDraft(f.last+1, 1).Roots == clone.DealDraft(f.last+1, 1).Roots {
+		t.Error("both deal the same roots")
 	}
 }
 
 // If a thief could submit another's seeds, the audit would open that client's
 // masks a second time, over a claim of the thief's choosing.
 func TestTrapSeedsCannotBeReused(t *testing.T) {
-	f := newFixture(t)
-	d := f.draft(1)
-	packet := d.Packet(1, f.keys[0])
-	for name, change := range map[string]func(*Header){
-		"client":     func(h *Header) { h.Client++ },
-		"round":      func(h *Header) { h.Round++ },
-		"federation": func(h *Header) { h.Federation[0]++ },
-		"claim":      func(h *Header) { h.Claim = nil },
-		"step":       func(h *Header) { h.Step++ },
-		"salt":       func(h *Header) { h.Salt[0]++ },
+	f := newFixture()
+	sub := f.deal()
+	roots := f.unseal(sub, 1, f.last)
+	for name, change := range map[string]func(*Dealing){
+		"client":     func(d *Dealing) { d.Client++ },
+		"round":      func(d *Dealing) { d.First++ },
+		"life":       func(d *Dealing) { d.Life++ },
+		"federation": func(d *Dealing) { d.Federation[0]++ },
+		"key":        func(d *Dealing) { d.Key[0]++ },
+		"other end":  func(d *Dealing) { d.Ends[0][0]++ }, // of a pair that server 1 is in
 	} {
-		h := *d.Header
-		change(&h)
-		if _, err := f.secrets[0].Unseal(&h, 1, packet); err == nil {
+		d := *sub.Dealing
+		change(&d)
+		if _, err := f.secrets[0].Unseal(&d, 1, sub.Packets[0]); err == nil {
 			t.Errorf("a packet opened under another %s", name)
 		}
-		if name != "claim" && name != "step" && name != "salt" && h.CheckSeed(0, d.Seeds[0]) {
-			t.Errorf("a seed's hash holds for another %s", name)
+		if name != "other end" && d.Leads(1, roots) {
+			t.Errorf("the ends hold for another %s", name)
+		}
+	}
+	h := sub.Header
+	for _, other := range []Header{{Round: h.Round, Client: 1}, {Federation: h.Federation, Client: 1}, {Federation: h.Federation, Round: h.Round}} {
+		var own, others Seeds
+		other.Salt = h.Salt
+		roots.Seeds(h, 1, &own)
+		if roots.Seeds(&other, 1, &others); own[0] == others[0] {
+			t.Errorf("a seed serves %+v too", other)
 		}
 	}
 }
 
-func TestUnsealRefuses(t *testing.T) {
-	f := newFixture(t)
-	sub := f.build(t, 1)
-	refuses := func(name string, server int, packet []byte) {
-		if _, err := f.secrets[0].Unseal(sub.Header, server, packet); err == nil {
-			t.Errorf("took %s", name)
+func TestOnlyServersAreContributors(t *testing.T) {
+	for server := -1; server <= Servers+1; server++ {
+		if got, ok := ContributorOf(Contributor(server)); ok != (1 <= server && server <= Servers) || ok && got != server {
+			t.Errorf("server %d: %d, %v", server, got, ok)
 		}
-	}
-	refuses("another server's packet", 1, sub.Packets[1])
-	refuses("its packet as another server", 2, sub.Packets[0])
-	refuses("a short packet", 1, sub.Packets[0][:PacketSize-1])
-}
-
-func TestUnusableSealingKeys(t *testing.T) {
-	f := newFixture(t)
-	if len(f.keys[0]) != SealingKeySize {
-		t.Errorf("a key has %d bytes", len(f.keys[0]))
-	}
-	f.keys[0] = nil
-	f.keys[1] = f.keys[1][:100]
-	f.keys[2] = bytes.Repeat([]byte{0xff}, SealingKeySize) // ML-KEM coefficients out of range
-	clear(f.keys[3][SealingKeySize-32:])                   // an X25519 point of small order
-	sub := f.build(t, 1)
-	for i, packet := range sub.Packets {
-		_, err := f.secrets[i].Unseal(sub.Header, i+1, packet)
-		if len(packet) != PacketSize || bytes.Count(packet, []byte{0}) > 100 || (err == nil) != (i > 3) {
-			t.Errorf("server %d: %d bytes, error %v", i+1, len(packet), err)
-		}
-	}
-}
-
-func FuzzParseHeader(f *testing.F) {
-	f.Add(newFixture(f).build(f, 1).Header.Bytes())
-	f.Add(new(Header).Bytes())
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if h, err := ParseHeader(b); err == nil && !bytes.Equal(h.Bytes(), b) {
-			t.Error("a header has a second encoding")
-		}
-	})
-}
-
-// Whatever unseals must be the header's own seeds.
-func FuzzUnseal(f *testing.F) {
-	d, secret := fixedDraft(), must.Get(ParseSealingSecret(make([]byte, 32)))
-	f.Add(d.Packet(3, secret.Public()))
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if seeds, err := secret.Unseal(d.Header, 3, b); err == nil && *seeds != *d.Held(3).Seeds {
-			t.Error("other seeds were accepted")
-		}
-	})
-}
-
-func FuzzSealingKeys(f *testing.F) {
-	secret, public := GenerateSealingKey()
-	f.Add(secret)
-	f.Add(public)
-	d := fixedDraft()
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if s, err := ParseSealingSecret(b); err == nil && len(s.Public()) != SealingKeySize {
-			t.Error("a secret has no proper public key")
-		}
-		if len(d.Packet(1, b)) != PacketSize {
-			t.Error("a server's key changed the size of its packet")
-		}
-	})
-}
-
-func TestAnyThreePeersSuffice(t *testing.T) {
-	d := fixedDraft()
-	for set := range uint(1 << Servers) {
-		for to := 1; to <= Servers; to++ {
-			if set>>(to-1)&1 == 1 {
-				continue
-			}
-			var collector SeedCollector
-			for from := 1; from <= Servers; from++ {
-				if repairSeeds := d.Held(from).Seeds.For(from, to); set>>(from-1)&1 == 1 && d.Header.CheckRepairSeeds(repairSeeds, from, to) {
-					collector.Add(repairSeeds, from, to)
-				}
-			}
-			if got := collector.Seeds(); (got != nil) != (bits.OnesCount(set) >= 3) || got != nil && *got != *d.Held(to).Seeds {
-				t.Fatalf("server %d, helped by %07b, has %v", to, set, got)
-			}
-		}
-	}
-}
-
-func TestOnlyTheRequestersOwnSeedsAreServed(t *testing.T) {
-	d := fixedDraft()
-	for from := 1; from <= Servers; from++ {
-		for to := 1; to <= Servers; to++ {
-			for seed := range slices.Chunk(d.Held(from).Seeds.For(from, to), len(Seed{})) {
-				if !slices.Contains(d.Held(to).Seeds[:], Seed(seed)) {
-					t.Fatalf("server %d gave server %d a seed that was not dealt to it", from, to)
-				}
-			}
-		}
-	}
-}
-
-// Whatever passes the check is what the client dealt.
-func FuzzCheckRepairSeeds(f *testing.F) {
-	d := fixedDraft()
-	right := d.Held(2).Seeds.For(2, 5)
-	f.Add(right)
-	f.Add(right[1:])
-	f.Add(append(slices.Clone(right), 0))
-	f.Add(append(slices.Clone(right[:len(right)-1]), 1))
-	f.Fuzz(func(t *testing.T, repairSeeds []byte) {
-		if d.Header.CheckRepairSeeds(repairSeeds, 2, 5) != bytes.Equal(repairSeeds, right) {
-			t.Error("false seeds passed, or true ones did not")
-		}
-	})
-}
-
-func TestLengthsAreChecked(t *testing.T) {
-	header := fixedDraft().Header
-	header.Claim = make([]byte, MaxClaim+1)
-	for _, b := range [][]byte{header.Bytes(), header.Bytes()[:BaseHeaderSize-1]} {
-		if _, err := ParseHeader(b); err == nil {
-			t.Errorf("a header of %d bytes parses", len(b))
-		}
-	}
-	key, _ := GenerateSealingKey()
-	secret, _ := ParseSealingSecret(key)
-	if _, err := secret.Unseal(header, 1, nil); err == nil {
-		t.Error("an empty packet opens")
 	}
 }

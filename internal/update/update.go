@@ -1,5 +1,5 @@
 // Package update makes and checks the message in which a client is sent a round
-// (docs/protocol.md, "What a client is sent").
+// (docs/protocol/links.md, "What a client is sent").
 //
 // Every update has the round's brief. A client that cannot tell from the brief whether
 // it was in the round also gets the digests. A client that reads gets the posts.
@@ -42,6 +42,17 @@ func NewSource(fed *federation.Federation, r *record.Round, shouldDeflate bool) 
 		return deflate(s.posts())
 	})
 	return s
+}
+
+// Relay returns a source from which a front can pass on an unchained update that its server has made.
+// It has no other detail than the update's.
+func Relay(fed *federation.Federation, m *wire.Update) (*Source, error) {
+	var deflated []byte
+	if m.Detail == wire.DeflatedPosts {
+		deflated = m.Details
+	}
+	brief, err := record.ParseBrief(fed, m.Brief, nil)
+	return &Source{brief, m.Details, func() []byte { return m.Details }, func() []byte { return deflated }}, err
 }
 
 // Message returns the update for a client that has the brief of the round

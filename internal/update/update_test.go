@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
@@ -42,7 +41,7 @@ func TestEveryKindOfUpdate(t *testing.T) {
 			t.Fatalf("update %d has detail %d: %v", i, m.Detail, err)
 		}
 		if v.Complete() != (m.Detail != wire.NoDetail) || v.Complete() && !bytes.Equal(v.Digests, r.Digests(fed)) ||
-			reflect.DeepEqual(v.Record, &r.Record) != (m.Detail >= wire.Posts) {
+			isWhole(v.Record, r) != (m.Detail >= wire.Posts) {
 			t.Errorf("with detail %d: %+v", m.Detail, v)
 		}
 		for name, spoil := range map[string]func(*wire.Update){
@@ -64,7 +63,7 @@ func TestEveryKindOfUpdate(t *testing.T) {
 func TestTheLimitsAllowForEveryClientsConviction(t *testing.T) {
 	log := recordtest.New(secrets)
 	r := log.Record("a")
-	for client := range uint32(ledger.MaxClients) {
+	for client := range uint32(record.MaxCrowd) {
 		r.Convicted = append(r.Convicted, client+1)
 	}
 	m := NewSource(fed, log.Add(r), false).Message(nil, wire.Digests)
@@ -116,8 +115,44 @@ func FuzzDetails(f *testing.F) {
 		if err != nil || m.Detail == wire.NoDetail {
 			return
 		}
-		if !bytes.Equal(v.Digests, r.Digests(fed)) || m.Detail != wire.Digests && !reflect.DeepEqual(v.Record, &r.Record) {
+		if !bytes.Equal(v.Digests, r.Digests(fed)) || m.Detail != wire.Digests && !isWhole(v.Record, r) {
 			t.Fatalf("accepted %+v", v)
 		}
 	})
+}
+
+// isWhole reports whether a record from an update has all of a round, with a hash for the sealing keys.
+func isWhole(got *record.Record, r *record.Round) bool {
+	return reflect.DeepEqual(got.Posts, r.Posts) && got.Digest(fed) == r.Digest(fed)
+}
+
+func archive(rounds int) func(uint64) (*Source, error) {
+	log := recordtest.New(secrets)
+	for n := range rounds {
+		r := log.Record()
+		r.Next.SealingKeys[0] = []byte{byte(n + 2)}
+		log.Add(r)
+	}
+	return func(n uint64) (*Source, error) { return NewSource(fed, log.Rounds[n], false), nil }
+}
+
+// An older round would have to be read from the disk.
+func TestOnlyTheKeysOfOpenRoundsAreSent(t *testing.T) {
+	for _, next := range []uint64{0, 1, 5} {
+		for round := range uint64(9) {
+			got := Keys(&wire.WantKeys{Round: round}, next, archive(int(next))).SealingKeys[0]
+			if open := round >= 2 && (round == next || round == next+1); bytes.Equal(got, []byte{byte(round)}) != open {
+				t.Errorf("before round %d is published, the keys of %d are %v", next, round, got)
+			}
+		}
+	}
+}
+
+func TestAFollowerThatWantsOneRoundIsSentNoMore(t *testing.T) {
+	for _, once := range []bool{false, true} {
+		f := Follower{Follow: wire.Follow{From: 1, Once: once}}
+		if m, err := f.Next(archive(5)); err != nil || m.Round != 1 || f.From < 5 == once {
+			t.Errorf("with Once %v, the next round is %d: %v", once, f.From, err)
+		}
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +27,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 const released = "cd2b45ab"
@@ -116,6 +118,27 @@ func (r rehearsal) post(n int, program, text string) *localnet.Process {
 	return r.start(program, "post", "--home", r.clientHome(n), "--crowd", "0", "--no-wait", text)
 }
 
+// awaitPost waits until a post of client n is out, with no word from its owner.
+func (r rehearsal) awaitPost(n int, program, text string) {
+	r.t.Helper()
+	r.await(text, func() error {
+		if bulletin := r.run(program, "read", "--federation", r.FederationFile(), "--server", "2"); !strings.Contains(bulletin, text) {
+			kept, _ := r.try(program, "post", "--kept", "--home", r.clientHome(n)) // which gets no answer, and so only lists
+			return fmt.Errorf("the bulletin has %s\nand the client says %s", bulletin, kept)
+		}
+		return nil
+	})
+}
+
+// lastRoundOf returns the round in which a post command last saw its post leave.
+func (r rehearsal) lastRoundOf(posting *localnet.Process, program string) *record.Round {
+	sent := regexp.MustCompile(`sending in round (\d+)`).FindAllSubmatch(must.Get(os.ReadFile(posting.Log)), -1)
+	rounds := r.run(program, "read", "--federation", r.FederationFile(), "--server", "2", "--json", "--from", string(sent[len(sent)-1][1]))
+	round := new(record.Round)
+	must.Get(0, round.UnmarshalJSON([]byte(regexp.MustCompile(`(?m)^\{.*`).FindString(rounds))))
+	return round
+}
+
 func (r rehearsal) status(n int) (*health.Status, error) {
 	return must.Get(operator.PrivatePortOf(r.Home(n))).Status(r.t.Context())
 }
@@ -201,7 +224,8 @@ func TestAFederationOfTheLastReleaseUpgrades(t *testing.T) {
 	}
 
 	step("five vote, and the old program ends its era")
-	r.awaitOutput(r.post(saver, old, saved), "saved by five")
+	unseen := r.post(saver, old, saved)
+	r.awaitOutput(unseen, "saved by five")
 	saving.Kill()
 	fiveVote(current, "upgrade")
 	var stoppedAt time.Time
@@ -250,12 +274,13 @@ func TestAFederationOfTheLastReleaseUpgrades(t *testing.T) {
 	r.startClient(saver, current)
 	r.startClient(waiter, current)
 	r.awaitOutput(r.post(saver, current, later), "published in round")
-	r.await("the post that waited", func() error {
-		if bulletin := r.run(current, "read", "--federation", r.FederationFile(), "--server", "2"); !strings.Contains(bulletin, waiting) {
-			return fmt.Errorf("the bulletin has %s", bulletin)
-		}
-		return nil
-	})
+	r.awaitPost(waiter, current, waiting)
+	if round := r.lastRoundOf(unseen, current); round.Outcome != record.Published {
+		step(fmt.Sprintf("round %d is %v, so its saved post must go again", round.Number, round.Outcome))
+		r.awaitPost(saver, current, saved)
+	} else if len(round.Posts) != 1 || round.Posts[0].Text != saved {
+		t.Errorf("round %d was published without its saved post", round.Number)
+	}
 	serving(6)
 	serving(7)
 

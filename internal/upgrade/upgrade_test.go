@@ -109,7 +109,7 @@ func TestTheVoteHasTheOldProgramsBytes(t *testing.T) {
 }
 
 func TestEveryFederationCanMakeTheChange(t *testing.T) {
-	for _, crowd := range []int{1, federation.MaxQuota} {
+	for _, crowd := range []int{1, federation.MaxMinCrowd} {
 		fed := federationtest.New(federationtest.Options{MinCrowd: crowd})
 		if err := fed.Allows(upgrade.Change(fed.Federation)); err != nil {
 			t.Errorf("with a minimum crowd of %d: %v", crowd, err)

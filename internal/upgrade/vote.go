@@ -14,7 +14,7 @@ import (
 // nothing, and a minimum crowd that is larger by one hides nobody less.
 func Change(fed *federation.Federation) federation.Change {
 	c := federation.Change{Period: fed.Period, MinCrowd: fed.MinCrowd + 1}
-	if fed.MinCrowd == federation.MaxQuota {
+	if fed.MinCrowd == federation.MaxMinCrowd {
 		c.MinCrowd -= 2
 	}
 	return c

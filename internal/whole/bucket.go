@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/audit"
@@ -15,52 +16,73 @@ import (
 
 const (
 	sumsFile = "sums"
-	// repairGrace is how long a missing submission is given to turn out merely
-	// late. Repair moves three times the bytes of a forward.
-	repairGrace = 200 * time.Millisecond
+	// grace is the least time that pulls get, before their fragments are got in another way.
+	grace = 200 * time.Millisecond
 )
 
-// bucketSums are this server's sums over one bucket of up to 256 clients.
-type bucketSums struct {
-	fragment field.Vector // nil if five servers audited the round first
-	key      pad.Key
-	claims   []audit.ClaimShare
+// A bucket is what this server has of up to 256 clients that were admitted together.
+type bucket struct {
+	*round.Bucket
+	held   []submission.Held
+	claims []*claim
+
+	sum    field.Vector // of the fragments; nil until then, or if five servers audited the round first
+	key    pad.Key
+	shares []audit.ClaimShare
+}
+
+// An admission is a client's admitted claim.
+type admission struct {
+	*claim
+	bucket *bucket
 }
 
 // Prepare adds up a bucket. Only the fragment sum is saved: the rest comes from the
-// seeds, which are on disk already.
-func (w *wholeTable) Prepare(admitted *round.Bucket) bool {
-	if w.Await(w.Alive, func() bool { return w.savedSums != nil }) != nil {
+// claims and roots, which are on disk already.
+func (w *wholeTable) Prepare(admitted *round.Bucket, held []submission.Held) bool {
+	if w.r.Await(w.r.Alive, func() bool { return w.savedSums != nil }) != nil {
 		return false
 	}
-	b := &bucketSums{fragment: w.savedSums[admitted.Index]}
-	saved := b.fragment != nil
+	b, batches := &bucket{Bucket: admitted, held: held, sum: w.savedSums[admitted.Index]}, w.r.Batches
+	w.r.Unlocked(func() { b.claims = claimsOf(admitted.Refs, held, batches) })
+	for _, c := range b.claims {
+		w.admitted[c.Client] = admission{c, b}
+	}
+	saved := b.sum != nil
 	if !saved {
-		b.fragment = w.fragmentSum(admitted)
+		b.sum = w.fragmentSum(b)
 	}
-	held, err := w.GetOrRepair(w.Alive, admitted.Submissions)
-	if err != nil {
-		return false
-	}
-	w.Unlocked(func() {
-		b.key = w.addKeys(held)
-		b.claims = make([]audit.ClaimShare, len(held))
+	w.r.Unlocked(func() {
+		b.key = w.scheme.KeyShare(w.r.Self, held)
+		b.shares = make([]audit.ClaimShare, len(held))
 		for i, h := range held {
-			b.claims[i] = upload.ClaimShare(w.Self, h.Held)
+			b.shares[i] = upload.ClaimShare(w.r.Self, h)
 		}
 	})
-	w.buckets[admitted.Index] = b
-	w.Changed.Broadcast()
-	if saved || b.fragment == nil {
+	w.buckets[b.Index] = b
+	w.r.Changed.Broadcast()
+	if saved || b.sum == nil {
 		return saved
 	}
-	record := binary.BigEndian.AppendUint32(slices.Clip(b.fragment.Bytes()), uint32(admitted.Index))
-	return w.Save(w.Alive, sumsFile, record) == nil
+	record := binary.BigEndian.AppendUint32(slices.Clip(b.sum.Bytes()), uint32(b.Index))
+	return w.r.Save(w.r.Alive, sumsFile, record) == nil
+}
+
+// claimsOf returns a bucket's claims. The ledger keeps the batch of each.
+func claimsOf(refs []submission.Ref, held []submission.Held, batches []ledger.Batch) []*claim {
+	claims, from := make([]*claim, len(refs)), 0
+	for i, ref := range refs {
+		if batches[from].Hash != ref.Batch {
+			from = slices.IndexFunc(batches, func(b ledger.Batch) bool { return b.Hash == ref.Batch })
+		}
+		claims[i] = newClaim(held[i].Header, batches[from].Entry)
+	}
+	return claims
 }
 
 func (w *wholeTable) loadSums() {
 	size := field.ElementSize * w.scheme.FragmentLen()
-	records, err := w.Load(sumsFile, size+4)
+	records, err := w.r.Load(sumsFile, size+4)
 	if err != nil {
 		return
 	}
@@ -70,50 +92,32 @@ func (w *wholeTable) loadSums() {
 			w.savedSums[int(binary.BigEndian.Uint32(record[size:]))] = sum
 		}
 	}
-	w.Changed.Broadcast()
+	w.r.Changed.Broadcast()
 }
 
 // fragmentSum returns a bucket's fragment sum, or nil if five servers audited the round first.
 // It gets missing fragments in the cheapest way that is open: by fetching the peers' sums,
-// by waiting for forwards, or by repair.
-func (w *wholeTable) fragmentSum(b *round.Bucket) (sum field.Vector) {
-	began, goal := w.Now(), w.fragmentsGoal()
-	for {
-		missing := goal.Missing(b.Submissions)
-		// Six sums are as many bytes as the repair of two submissions.
-		shouldFetchSum := func() bool { return len(missing) > 2 && w.mayFetchSum(b) }
-		shouldRepair := func() bool { return !shouldFetchSum() && !w.expectsForwards(began) && !w.yields() }
+// by pulling, or by repair.
+func (w *wholeTable) fragmentSum(b *bucket) field.Vector {
+	for since := w.r.Now(); ; {
+		missing := w.missing(b.claims)
+		// Six sums are as many bytes as the repair of two fragments.
+		shouldFetchSum := func() bool { return len(missing) > 2 && w.mayFetchSum(b.Bucket) }
 		switch {
 		case len(missing) == 0:
-			fragments := w.fragmentsOf(b.Submissions)
-			w.Unlocked(func() { sum = w.addFragments(fragments) })
-			return sum
-		case w.Since(began) < repairGrace || w.yields():
-		case shouldRepair():
-			w.Repair(w.Unaudited, missing, goal, shouldRepair)
-		case shouldFetchSum():
-			if sum := w.fetchBucketSum(b); sum != nil {
+			return w.sumOf(b.claims)
+		case w.yields():
+			since = w.r.Now()
+		case !shouldFetchSum():
+			w.want(missing)
+			w.repair(w.r.Unaudited, missing, func(c *claim) bool { return !shouldFetchSum() && w.mayRepair(c, since) })
+		case w.r.Since(since) >= grace:
+			if sum := w.fetchBucketSum(b.Bucket); sum != nil {
 				return sum
 			}
 		}
-		if len(goal.Missing(missing)) > 0 && !w.Sleep(w.Unaudited, round.Tick) {
+		if len(w.missing(missing)) > 0 && !w.r.Sleep(w.r.Unaudited, round.Tick) {
 			return nil
 		}
 	}
-}
-
-func (w *wholeTable) addFragments(fragments []field.Vector) field.Vector {
-	sum := make(field.Vector, w.scheme.FragmentLen())
-	for _, fragment := range fragments {
-		sum.Add(fragment)
-	}
-	return sum
-}
-
-func (w *wholeTable) addKeys(held []*round.Holding) pad.Key {
-	seeds := make([]submission.Held, len(held))
-	for i, h := range held {
-		seeds[i] = h.Held
-	}
-	return w.scheme.KeyShare(w.Self, seeds)
 }

@@ -19,32 +19,32 @@ import (
 // Fragments are ciphertext, so nothing secret is opened.
 
 // mayFetchSum reports whether fetching the peers' sums is worth a try. It is not before five
-// servers have signed the bucket, nor soon after a failure: the peers may be waiting for this
+// servers have given receipts, nor soon after a failure: the peers may be waiting for this
 // server's repair.
 func (w *wholeTable) mayFetchSum(b *round.Bucket) bool {
-	return b.SignedBy >= federation.Quorum && w.Since(w.lastSumFailure) >= round.ProgressTimeout
+	return b.ReceiptedBy >= federation.Quorum && w.r.Since(w.lastSumFailure) >= round.ProgressTimeout
 }
 
 // fetchBucketSum returns this server's fragment sum of a bucket from the sums of five peers, or nil.
 func (w *wholeTable) fetchBucketSum(b *round.Bucket) (own field.Vector) {
-	if !w.Acquire(w.Unaudited, &w.RepairSlots) {
+	if !w.r.Acquire(w.r.Unaudited, &w.repairSlots) {
 		return nil
 	}
-	defer w.RepairSlots.Release()
+	defer w.repairSlots.Release()
 	if !w.mayFetchSum(b) {
 		return nil
 	}
 	var peerSums round.Shares
-	size, request := w.scheme.FragmentLen(), &wire.WantBucket{Round: w.Number, Bucket: uint32(b.Index)}
-	w.Hedge(w.Unaudited, round.HedgedRequest{
-		Peers: w.Others, Initial: len(w.Others), Grace: round.HedgeDelay,
+	size, request := w.scheme.FragmentLen(), &wire.WantBucket{Round: w.r.Number, Bucket: uint32(b.Index)}
+	w.r.Hedge(w.r.Unaudited, round.HedgedRequest{
+		Peers: w.r.Others, Initial: len(w.r.Others), Grace: round.HedgeDelay,
 		Done: func() bool { return own != nil },
 		Request: func(ctx context.Context, from int, _ func()) bool {
-			round.Call(ctx, w.Host, from, request, wire.MaxControlMessage+field.ElementSize*size, func(m *wire.Held) error {
+			round.Call(ctx, w.r.Host, from, request, wire.MaxControlMessage+field.ElementSize*size, func(m *wire.Fragment) error {
 				if peerSums[from-1] != nil {
 					return errors.New("a second sum")
 				}
-				peerSums[from-1] = m.Attachment
+				peerSums[from-1] = m.Bytes
 				return nil
 			})
 			if own == nil {
@@ -56,7 +56,7 @@ func (w *wholeTable) fetchBucketSum(b *round.Bucket) (own field.Vector) {
 		},
 	})
 	if own == nil {
-		w.lastSumFailure = w.Now()
+		w.lastSumFailure = w.r.Now()
 	}
 	return own
 }
@@ -64,7 +64,7 @@ func (w *wholeTable) fetchBucketSum(b *round.Bucket) (own field.Vector) {
 // interpolateSum returns the fragment sum of this server that follows from five peers' sums, or nil.
 func (w *wholeTable) interpolateSum(peerSums round.Shares) (own field.Vector) {
 	var liars []int
-	w.Unlocked(func() {
+	w.r.Unlocked(func() {
 		opened, agrees := openVectors(peerSums, w.scheme.FragmentLen())
 		if opened == nil {
 			return
@@ -75,19 +75,19 @@ func (w *wholeTable) interpolateSum(peerSums round.Shares) (own field.Vector) {
 			}
 		}
 		own = make(field.Vector, w.scheme.FragmentLen())
-		share.Fragment(own, slices.Concat(opened.Coefficients[:]...), w.Self)
+		share.Fragment(own, slices.Concat(opened.Coefficients[:]...), w.r.Self)
 	})
 	for _, liar := range liars {
-		w.ReportLie(liar, round.LieRepair, w.Number)
+		w.r.ReportLie(liar, round.LieRepair, w.r.Number)
 	}
 	return own
 }
 
-// ServeBucket sends a peer the sum of this server's fragments of a bucket, if it has that sum.
-func (w *wholeTable) ServeBucket(to int, index uint32, conn wire.Sender) error {
+// serveBucket sends a peer the sum of this server's fragments of a bucket, if it has that sum.
+func (w *wholeTable) serveBucket(to int, index uint32, conn wire.Sender) error {
 	b := w.buckets[int(index)]
-	if b == nil || !w.WaitToSend(to, b.fragment.Bytes()) {
+	if b == nil {
 		return nil
 	}
-	return w.Send(conn, &wire.Held{Attachment: b.fragment.Bytes()})
+	return w.send(to, conn, &wire.Fragment{Bytes: b.sum.Bytes()})
 }

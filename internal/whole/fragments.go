@@ -1,137 +1,148 @@
 package whole
 
 import (
+	"context"
 	"slices"
+	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
-	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// An upload's body is the client's encrypted table. The entry cuts it into seven fragments, and
-// attaches each server's fragment to its forward. A fragment is ciphertext, and so no secret. It is
-// held in memory only. See "Repair" in docs/whole-tables.md.
+// A fragment is a server's part of a body. It is ciphertext, and so no secret. It is held in memory only.
 
-// fragmentsToRebuild is how many servers' fragments give any other server's. That many honest
-// servers hold each admitted submission.
-const fragmentsToRebuild = 3
+// An item names a claim in one entry's batch.
+type item struct {
+	wire.ClaimID
+	entry int
+}
 
-// A heldFragment is this server's fragment of one submission. Its bytes are never changed.
+type claim struct {
+	item
+	header *submission.Header
+}
+
+func newClaim(header *submission.Header, entry int) *claim {
+	return &claim{item{wire.ClaimID{Client: header.Client, Hash: header.Hash()}, entry}, header}
+}
+
+// A heldFragment is this server's fragment of one claim. Its bytes are never changed.
 type heldFragment struct {
-	header  [32]byte // the hash
+	claim   [32]byte // the hash
 	bytes   []byte
 	rebuilt bool // it came from repair, so the header may not name it
 }
 
-// repairLimits limit how many fragments a second each peer is served for repair, across rounds.
-// They are far above what an honest peer needs, and far below what would do harm.
-type repairLimits [federation.Size]*rate.Limiter
+func (w *wholeTable) fragmentSize() int { return field.ElementSize * w.scheme.FragmentLen() }
 
-func newRepairLimits() (limits repairLimits) {
-	for i := range limits {
-		limits[i] = rate.NewLimiter(3000, 6000)
-	}
-	return limits
-}
-
-// Split cuts a ciphertext into fragments. The body is never recycled, because a fragment is cut again
-// if its connection breaks.
-func (w *wholeTable) Split(body []byte) (func(server int) []byte, error) {
-	ciphertext, err := field.Parse(body, w.scheme.Shape.Len())
-	return func(server int) []byte {
-		fragment := field.Elements(wire.NewBuffer(field.ElementSize * w.scheme.FragmentLen()))
-		share.Fragment(fragment, ciphertext, server)
-		return fragment.Bytes()
-	}, err
-}
-
-// KeepAttachment stores a forwarded fragment.
-func (w *wholeTable) KeepAttachment(m receipt.SubmissionID, fragment []byte) {
-	w.keepFragment(m, fragment, false)
-	if w.IsAdmitted(m.Client) {
-		w.inbound.lastLate = w.Now()
-	}
-}
-
-// keepFragment stores a submission's first fragment. It replaces the fragment of any other
-// submission of the same client.
-func (w *wholeTable) keepFragment(m receipt.SubmissionID, fragment []byte, rebuilt bool) {
-	if !w.hasFragment(m) {
-		w.fragments[m.Client] = heldFragment{m.Header, fragment, rebuilt}
-	}
-}
-
-// Attachment returns this server's fragment of a submission, or nil.
-func (w *wholeTable) Attachment(m receipt.SubmissionID) []byte {
-	if f := w.fragments[m.Client]; f.header == m.Header {
+// fragment returns this server's fragment of a claim, or nil.
+func (w *wholeTable) fragment(id wire.ClaimID) []byte {
+	if f := w.fragments[id.Client]; f.claim == id.Hash {
 		return f.bytes
 	}
 	return nil
 }
 
-func (w *wholeTable) hasFragment(m receipt.SubmissionID) bool { return w.Attachment(m) != nil }
+func (w *wholeTable) has(c *claim) bool { return w.fragment(c.ClaimID) != nil }
 
-// fragmentsOf returns the fragments that the server has of these submissions.
-func (w *wholeTable) fragmentsOf(submissions []receipt.SubmissionID) (fragments []field.Vector) {
-	for _, m := range submissions {
-		if w.hasFragment(m) {
-			fragments = append(fragments, field.Elements(w.Attachment(m)))
-		}
-	}
-	return fragments
+// missing returns the claims whose fragments the server lacks.
+func (w *wholeTable) missing(claims []*claim) []*claim {
+	return slices.DeleteFunc(slices.Clone(claims), w.has)
 }
 
-// ReleaseAttachments gives the fragments' memory to the next round.
-func (w *wholeTable) ReleaseAttachments() {
-	for _, f := range w.fragments {
-		wire.Recycle(f.bytes)
+// mayKeep reports whether the server has room for a claim's fragment. It holds one for each client: the
+// first that is valid, unless the log admits another claim.
+func (w *wholeTable) mayKeep(c *claim) bool {
+	if a, admitted := w.admitted[c.Client]; admitted {
+		return a.Hash == c.Hash && !w.has(c)
 	}
-	clear(w.fragments)
+	return w.fragments[c.Client].bytes == nil
 }
 
-// AttachToRepair serves a fragment, within the peer's rate limit. A rebuilt fragment is served only
-// if its header names it. Otherwise the peer would take this server for a liar.
-func (w *wholeTable) AttachToRepair(to int, m receipt.SubmissionID, header *submission.Header) func() []byte {
-	var fragment []byte
-	if w.repairLimits[to-1].AllowN(w.Now(), 1) {
-		fragment = slices.Clone(w.Attachment(m)) // the round may end, and reuse its memory
+// needs reports whether a claim's fragment is worth pulling: to pass the claim, or to sum its bucket.
+func (w *wholeTable) needs(c *claim) bool {
+	if a, admitted := w.admitted[c.Client]; admitted {
+		return w.mayKeep(c) && a.bucket.sum == nil
 	}
-	rebuilt := w.fragments[m.Client].rebuilt
-	return func() []byte {
-		if rebuilt && w.Check(header, w.Self, fragment) != nil {
-			return nil
-		}
-		return fragment
+	return w.mayKeep(c) && w.r.Closed.IsZero()
+}
+
+func (w *wholeTable) keep(c *claim, fragment []byte, rebuilt bool) {
+	if w.mayKeep(c) {
+		w.fragments[c.Client] = heldFragment{c.Hash, fragment, rebuilt}
 	}
 }
 
-// fragmentsGoal returns the goal of a repair that gets fragments as well as seeds.
-func (w *wholeTable) fragmentsGoal() round.RepairGoal {
-	return round.RepairGoal{Reached: w.hasFragment, NewCollector: w.newCollector}
+// isValid reports whether a fragment is the one that a claim names for a server.
+func (w *wholeTable) isValid(c *claim, server int, fragment []byte) (valid bool) {
+	w.r.Unlocked(func() { valid = w.check(c.header, server, fragment) == nil })
+	return valid
 }
 
-// newCollector returns a collector that rebuilds this server's fragment from those of three peers.
-func (w *wholeTable) newCollector(m receipt.SubmissionID) round.Collector {
-	collected := map[int]field.Vector{} // by peer; not changed once there are three
-	return func(from int, fragment []byte) bool {
-		if len(collected) < fragmentsToRebuild {
-			collected[from] = field.Elements(fragment)
-		}
-		if len(collected) < fragmentsToRebuild {
-			return false
-		}
-		// The result is right because the three are. It must not be checked against the header, in
-		// which a hostile client may have put any hash for it.
-		var own field.Vector
-		w.Unlocked(func() { own = share.Rebuild(collected, w.Self) })
-		w.inbound.lastRepair = w.Now()
-		w.keepFragment(m, own.Bytes(), true)
-		return true
+func (w *wholeTable) check(header *submission.Header, server int, fragment []byte) error {
+	vector, err := field.Parse(fragment, w.scheme.FragmentLen())
+	if err != nil {
+		return err
 	}
+	return upload.Check(header, server, vector)
+}
+
+// sumOf adds up fragments that the server has.
+func (w *wholeTable) sumOf(claims []*claim) field.Vector {
+	fragments := make([][]byte, len(claims))
+	for i, c := range claims {
+		fragments[i] = w.fragment(c.ClaimID)
+	}
+	var sum field.Vector
+	w.r.Unlocked(func() {
+		sum = make(field.Vector, w.scheme.FragmentLen())
+		for _, fragment := range fragments {
+			sum.Add(field.Elements(fragment))
+		}
+	})
+	return sum
+}
+
+// fetch asks a peer for some claims' fragments, and gives each reply to take, unchecked.
+func (w *wholeTable) fetch(
+	ctx context.Context, from int, repair bool, claims []*claim, take func(*claim, []byte) error,
+) error {
+	request := &wire.WantFragments{Round: w.r.Number, Repair: repair, Delay: uint32(w.linkDelay().Milliseconds())}
+	for _, c := range claims {
+		request.Claims = append(request.Claims, c.ClaimID)
+	}
+	return round.Call(ctx, w.r.Host, from, request, wire.MaxControlMessage+w.fragmentSize(), func(m *wire.Fragment) error {
+		i := slices.IndexFunc(claims, func(c *claim) bool { return c.Client == m.Client })
+		if i < 0 {
+			return w.r.ReportLie(from, round.LieRequest, w.r.Number)
+		}
+		c := claims[i]
+		claims = claims[i+1:] // replies come in order, and once
+		return take(c, m.Bytes)
+	})
+}
+
+// serveFragments sends a peer the fragments that it asks for, as far as the server has them.
+func (w *wholeTable) serveFragments(to int, m *wire.WantFragments, conn wire.Sender) error {
+	w.reports[to-1] = report{w.r.Now(), time.Duration(m.Delay) * time.Millisecond}
+	for _, id := range m.Claims {
+		var fragment []byte
+		if m.Repair {
+			fragment = w.lend(id)
+		} else {
+			w.r.AwaitLog(w.r.Unaudited)
+			fragment = w.cut(id, to)
+		}
+		if fragment == nil {
+			continue
+		}
+		if err := w.send(to, conn, &wire.Fragment{Client: id.Client, Bytes: fragment}); err != nil {
+			return err
+		}
+		wire.Recycle(fragment)
+	}
+	return nil
 }

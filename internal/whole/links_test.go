@@ -2,54 +2,41 @@ package whole
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// absent is a client whose submission never comes.
-var absent = receipt.SubmissionID{Client: 1}
-
-// lag has some peers send late forwards for a while.
-func (s *testServer) lag(r *wholeTable, d time.Duration, peers ...int) {
-	for _, from := range peers {
-		go func() {
-			for start := time.Now(); time.Since(start) < d && r.Alive.Err() == nil; wait.Sleep(r.Alive, tick) {
-				r.Locked(func() { r.WaitToCheck(from, lateAfter) })
-			}
-		}()
+// lag has some entries each take so long over a claim of the client with the entry's number.
+func (s *testServer) lag(w *wholeTable, d time.Duration, entries ...int) {
+	for _, entry := range entries {
+		s.Do(func() { s.busyUntil[entry] = time.Now().Add(d) })
+		s.post(entry, newSubmission(w.scheme, uint32(entry)))
 	}
 }
 
-// delayed has some peers send one forward each, which says that it took so long.
-func (s *testServer) delayed(r *wholeTable, delay time.Duration, peers ...int) {
-	m := &wire.Forward{Header: (&submission.Header{Round: r.Number}).Bytes(), Delay: uint32(delay.Milliseconds())}
-	for _, from := range peers {
-		s.HandleForward(from, m)
+// admitHeldBack admits a claim whose entry never answers.
+func (s *testServer) admitHeldBack(w *wholeTable) {
+	s.Do(func() { s.busyUntil[6] = time.Now().Add(never) })
+	s.admit(newSubmission(w.scheme, 6))
+}
+
+// timeToAsk returns how long the round waits before its first pull or repair, in whole seconds.
+func (s *testServer) timeToAsk(w *wholeTable, repair bool) time.Duration {
+	for start := time.Now(); time.Since(start) < 2*testPeriod; time.Sleep(tick) {
+		if asked := s.asked(w, repair); len(asked) > 0 {
+			return asked[0].at.Sub(start).Round(time.Second)
+		}
 	}
+	return never
 }
 
-// timeToRepair returns how long the round waits before it asks a peer, in whole seconds.
-func (s *testServer) timeToRepair(r *wholeTable) time.Duration {
-	start := time.Now()
-	for locked(s, func() int { return s.repairs[r.Number] }) == 0 && time.Since(start) < 10*testPeriod {
-		time.Sleep(tick)
-	}
-	return time.Since(start).Truncate(time.Second)
+func (s *testServer) sleepUntilLeft(d time.Duration) {
+	time.Sleep(time.Until(s.older.r.Terms.Deadline) - d)
 }
 
-func yields(r *wholeTable) bool { return underLock(r, r.yields) }
-
-func acceptUpload(r *wholeTable, again bool) wire.Reply {
-	return underLock(r, func() wire.Reply { return r.AcceptUpload(again) })
-}
-
-func delayedBy(r *wholeTable, d time.Duration) bool {
-	return underLock(r, func() bool { return r.updatedInbound().delayedBy(d, time.Now()) })
+func offer(w *wholeTable, again bool) wire.Reply {
+	return underLock(w, func() wire.Reply { clear(w.invited); return w.Offer(1, again) })
 }
 
 // Any one of these is enough, so neither a stalled log nor a slow clock keeps clients out.
@@ -61,12 +48,13 @@ func TestANewerRoundStartsTakingUploads(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			withServer(t, func(s *testServer) {
-				time.Sleep(time.Until(s.older.Terms.Deadline) - time.Millisecond)
-				if acceptUpload(s.older, false) != wire.Send || acceptUpload(s.newer, false) != wire.Early {
-					s.T.Fatal("it is not the older round that takes uploads")
+				s.lag(s.newer, 0, 1) // a liar can take them sooner
+				s.sleepUntilLeft(time.Millisecond)
+				if offer(s.older, false) != wire.Send || offer(s.newer, false) != wire.Early || len(s.asked(s.newer, false)) > 0 {
+					s.T.Fatal("it is not the older round alone that takes uploads")
 				}
 				event(s)
-				if acceptUpload(s.newer, false) != wire.Send {
+				if offer(s.newer, false) != wire.Send || s.timeToAsk(s.newer, false) > time.Second {
 					t.Error("it is still not the newer round that takes uploads")
 				}
 			})
@@ -74,67 +62,73 @@ func TestANewerRoundStartsTakingUploads(t *testing.T) {
 	}
 }
 
-func TestNoUploadIsTakenWhileARoundYields(t *testing.T) {
-	withServer(t, func(s *testServer) {
-		s.delayed(s.older, lateAfter, 1, 2, 3, 4)
-		s.closeOlder()
-		if acceptUpload(s.newer, false) != wire.Stalled {
-			t.Error("an upload is taken")
-		}
-		s.publishOlder()
-		if acceptUpload(s.newer, false) != wire.Send {
-			t.Error("an upload is declined after the yield")
-		}
-	})
-}
-
-func TestSecondUploadIsDeclinedOnlyForADelayThatExplainsIt(t *testing.T) {
+func TestAnUploadIsDeclinedOnlyForADelayThatMatters(t *testing.T) {
+	four := []int{1, 2, 3, 4}
 	for name, test := range map[string]struct {
-		peers      []int
-		delay, ago time.Duration
-		declined   bool
+		entries           []int
+		lag, waited, left time.Duration
+		first, second     wire.Reply
 	}{
-		"congestion":      {[]int{1, 2, 3, 4}, testPeriod / 10, 0, true},
-		"a shorter delay": {[]int{1, 2, 3, 4}, testPeriod/10 - time.Millisecond, 0, false},
-		"three peers":     {[]int{1, 2, 3}, testPeriod, 0, false},
-		"past congestion": {[]int{1, 2, 3, 4}, testPeriod, maxBacklog, false},
+		"congestion":           {four, never, testPeriod / 10, 10 * time.Second, wire.Send, wire.Stalled},
+		"a shorter delay":      {four, never, testPeriod/10 - time.Millisecond, 10 * time.Second, wire.Send, wire.Send},
+		"three entries":        {four[:3], never, testPeriod / 2, time.Second, wire.Send, wire.Send},
+		"past congestion":      {four, 10 * time.Second, 10*time.Second + tick, time.Second, wire.Send, wire.Send},
+		"beyond the deadline":  {four, never, 2 * time.Second, time.Second, wire.Stalled, wire.Stalled},
+		"a link that keeps up": {four, never, lateAfter - time.Millisecond, -tick, wire.Send, wire.Send},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withServer(t, func(s *testServer) {
-				s.delayed(s.older, test.delay, test.peers...)
-				time.Sleep(test.ago)
-				if first, second := acceptUpload(s.older, false) != wire.Send, acceptUpload(s.older, true) == wire.Stalled; first || second != test.declined {
-					t.Errorf("a first upload is declined: %v; a second: %v", first, second)
+				s.sleepUntilLeft(test.left + test.waited)
+				s.lag(s.older, test.lag, test.entries...)
+				time.Sleep(test.waited)
+				if first, second := offer(s.older, false), offer(s.older, true); first != test.first || second != test.second {
+					t.Errorf("the reply to a first upload is %d, and to a second %d", first, second)
 				}
 			})
 		})
 	}
 }
 
-func TestRepairWaitsForLateForwardsButNotForLiars(t *testing.T) {
-	const always = time.Hour
+// A server whose own link has room would otherwise take everyone's second uploads.
+func TestASecondUploadIsDeclinedWhileThreePeersLinksAreFull(t *testing.T) {
+	const delay = 5 * time.Second
+	withServer(t, func(s *testServer) {
+		for peer := 1; peer <= 3; peer++ {
+			if offer(s.older, true) != wire.Send {
+				t.Errorf("it is declined on the word of %d", peer-1)
+			}
+			s.HandleRequest(s.T.Context(), peer, &wire.WantFragments{Round: testScheme.Round, Delay: uint32(delay.Milliseconds())}, nil)
+		}
+		if time.Sleep(delay - tick); offer(s.older, true) != wire.Stalled || offer(s.older, false) != wire.Send {
+			t.Error("want only the second declined")
+		}
+		if time.Sleep(tick); offer(s.older, true) != wire.Send {
+			t.Error("it is declined for a delay that has passed")
+		}
+		s.lag(s.older, never, 1, 2, 3, 4)
+		time.Sleep(delay)
+		if s.lag(s.older, 0, 5); int64(s.asked(s.older, false)[4].Delay) != delay.Milliseconds() {
+			t.Error("it does not report its own delay")
+		}
+	})
+}
+
+func TestRepairWaitsForAFullLinkButNotForLiars(t *testing.T) {
 	for name, test := range map[string]struct {
-		three, fourth time.Duration // for how long peers lag
-		closed        bool
-		want          time.Duration
+		two, third time.Duration // for how long the other entries lag
+		want       time.Duration
 	}{
-		"nobody lags":                  {0, 0, false, 0},
-		"three peers":                  {always, 0, false, testPeriod / 10},
-		"three peers, after the close": {always, 0, true, 0},
-		"a full link":                  {20 * time.Second, 20 * time.Second, false, 20 * time.Second},
-		"one queue empties first":      {20 * time.Second, 18 * time.Second, false, 20 * time.Second},
-		"three go on after the fourth": {always, 10 * time.Second, false, 10*time.Second + testPeriod/10},
-		"full beyond the close":        {always, always, true, testPeriod / 2},
+		"its entry alone":              {0, 0, testPeriod / 10},
+		"three entries":                {never, 0, testPeriod / 10}, // two liars, and one whose own link is slow
+		"a full link":                  {20 * time.Second, 20 * time.Second, 20*time.Second + testPeriod/10},
+		"three go on after the fourth": {never, 10 * time.Second, 10*time.Second + testPeriod/10},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withServer(t, func(s *testServer) {
-				s.lag(s.older, test.three, 1, 2, 3) // two liars, and one whose own link is slow
-				s.lag(s.older, test.fourth, 4)
-				s.admit(s.older, absent)
-				if test.closed {
-					s.closeOlder()
-				}
-				if got := s.timeToRepair(s.older); got != test.want {
+				s.lag(s.older, test.two, 1, 2)
+				s.lag(s.older, test.third, 3)
+				s.admitHeldBack(s.older)
+				if got := s.timeToAsk(s.older, true); got != test.want {
 					t.Errorf("repair began after %v, want %v", got, test.want)
 				}
 			})
@@ -142,127 +136,88 @@ func TestRepairWaitsForLateForwardsButNotForLiars(t *testing.T) {
 	}
 }
 
-func TestAFullLinkIsLeftToTheOlderRound(t *testing.T) {
-	for name, test := range map[string]struct {
-		lagging []int
-		end     func(*testServer) // 5 s after its close
-		want    time.Duration
-	}{
-		"until it is published": {[]int{1, 2, 3, 5}, (*testServer).publishOlder, 5 * time.Second},
-		"or for half a period":  {[]int{1, 2, 3, 5}, func(*testServer) {}, testPeriod / 2},
-		"not on three's word":   {[]int{1, 2, 3}, func(*testServer) {}, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withServer(t, func(s *testServer) {
-				s.lag(s.older, time.Second, test.lagging...)
-				time.Sleep(time.Second)
-				if yields(s.newer) {
-					t.Error("a round yields before the older one has closed")
-				}
-				s.closeOlder()
-				time.AfterFunc(5*time.Second, func() { test.end(s) })
-				forward := make(chan time.Duration, 1)
-				go func(start time.Time) {
-					s.newer.Locked(func() { s.newer.WaitToCheck(4, 0) })
-					forward <- time.Since(start).Truncate(time.Second)
-				}(time.Now())
-				s.admit(s.newer, absent)
-				if repair, forward := s.timeToRepair(s.newer), <-forward; repair != test.want || forward != test.want {
-					t.Errorf("a repair waited %v and a forward %v, want %v", repair, forward, test.want)
-				}
-			})
+func TestAfterTheCloseRepairWaitsOnlyForAFullLink(t *testing.T) {
+	for others, want := range map[int]time.Duration{2: 0, 3: testPeriod / 2} {
+		withServer(t, func(s *testServer) {
+			s.lag(s.older, never, five[:others]...)
+			s.admitHeldBack(s.older)
+			time.Sleep(lateAfter)
+			s.closeOlder()
+			if got := s.timeToAsk(s.older, true); got != want {
+				t.Errorf("with %d more entries late, repair began after %v, want %v", others, got, want)
+			}
 		})
 	}
 }
 
-func TestHowLongAForwardWaitsForTheOlderRound(t *testing.T) {
-	const ackTimeout = 20 * time.Second // after which its sender dials again
+func TestAWithheldFragmentIsRepairedAsSoonAsTheLinkHasRoom(t *testing.T) {
+	for _, full := range []time.Duration{0, 10 * time.Second} {
+		withServer(t, func(s *testServer) {
+			s.lag(s.older, lateAfter+full, 1, 2, 3, 4)
+			time.Sleep(lateAfter)
+			s.admit(newSubmission(testScheme, 6))
+			if got := s.timeToAsk(s.older, true); got != full {
+				t.Errorf("repair began after %v, want %v", got, full)
+			}
+		}, withholding)
+	}
+}
+
+func TestAFullLinkIsLeftToTheOlderRound(t *testing.T) {
+	nothing, repair := func(*testServer) {}, func(s *testServer) { s.admit(newSubmission(testScheme, 6)) }
 	for name, test := range map[string]struct {
-		period, delay time.Duration
-		ago           time.Duration // from the older round's last forwards to its close
+		entries       int
+		left          time.Duration     // when they stop lagging
+		before, after func(*testServer) // a second before the older round's deadline, and 5 s after
 		want          time.Duration
 	}{
-		"half a short period":        {10 * time.Second, lateAfter, 0, 5 * time.Second},
-		"less than its sender does":  {10 * time.Minute, lateAfter, 0, ackTimeout * 3 / 4},
-		"the forwards were not late": {testPeriod, lateAfter - time.Millisecond, 0, 0},
-		"the link was full lately":   {testPeriod, lateAfter, testPeriod/10 - tick, testPeriod / 2},
-		"the link was full earlier":  {testPeriod, lateAfter, testPeriod / 10, 0},
+		"until it is published":       {4, time.Second, nothing, (*testServer).publishOlder, 5 * time.Second},
+		"or for half a period":        {4, time.Second, nothing, (*testServer).closeOlder, testPeriod / 2},
+		"not for three entries":       {3, time.Second, nothing, nothing, 0},
+		"the link was full lately":    {4, testPeriod/10 - 3*tick, nothing, nothing, testPeriod / 2},
+		"the link was full earlier":   {4, testPeriod / 10, nothing, nothing, 0},
+		"repairs keep it full":        {4, testPeriod / 2, repair, nothing, testPeriod / 2},
+		"repairs do not make it full": {0, testPeriod / 2, repair, nothing, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withServer(t, func(s *testServer) {
-				s.delayed(s.older, test.delay, 1, 2, 3, 4)
-				time.Sleep(test.ago)
-				s.closeOlder()
-				start := time.Now()
-				s.delayed(s.newer, 0, 1)
-				if time.Since(start) != test.want {
-					t.Errorf("it waited %v, want %v", time.Since(start), test.want)
+				s.sleepUntilLeft(test.left + 2*lateAfter)
+				s.lag(s.older, 2*lateAfter, five[:test.entries]...)
+				s.sleepUntilLeft(time.Second)
+				test.before(s)
+				s.sleepUntilLeft(0)
+				if declined := offer(s.newer, false) == wire.Stalled; declined != (test.want > 0) {
+					t.Errorf("an upload is declined: %v", declined)
 				}
-			}, func(s *testServer) { s.Fed = fedWith(test.period) })
+				time.AfterFunc(5*time.Second-tick, func() { test.after(s) })
+				s.admitHeldBack(s.newer)
+				if pull := s.timeToAsk(s.newer, false); pull != test.want || offer(s.newer, false) != wire.Send {
+					t.Errorf("a pull waited %v, want %v, and then uploads taken", pull, test.want)
+				}
+				if repair := s.timeToAsk(s.newer, true); repair != testPeriod/10 {
+					t.Errorf("the entry got %v before the repair", repair)
+				}
+			}, withholding)
 		})
 	}
 }
 
-// They are on their way, so they must not be repaired when the yield ends.
-func TestForwardsThatWaitedCountAsLate(t *testing.T) {
-	withServer(t, func(s *testServer) {
-		s.delayed(s.older, lateAfter, 1, 2, 3, 4)
-		s.closeOlder()
-		for from := 1; from <= 4; from++ {
-			go s.delayed(s.newer, 0, from)
-		}
-		time.Sleep(2 * tick)
-		if !delayedBy(s.newer, lateAfter) {
-			t.Error("they are not late")
-		}
-		time.Sleep(testPeriod / 10)
-		if !delayedBy(s.newer, testPeriod/10) {
-			t.Error("their wait was not added to their delay")
-		}
-		s.publishOlder()
-		time.Sleep(tick)
-	})
-}
-
-func TestLaterBlocksDoNotProlongAYield(t *testing.T) {
-	withServer(t, func(s *testServer) {
-		s.lag(s.older, testPeriod, 1, 2, 3, 4)
-		s.closeOlder()
-		time.Sleep(testPeriod / 2)
-		s.BlockApplied(nil)
-		synctest.Wait()
-		if yields(s.newer) {
-			t.Error("the round yields again")
-		}
-	})
-}
-
-// The entries hold their forwards back then, so none says that it is late.
-func TestRepairWaitsForAStalledLog(t *testing.T) {
-	withServer(t, func(s *testServer) {
-		s.admit(s.older, absent)
-		time.AfterFunc(4*time.Second, func() { s.BlockApplied(nil) })
-		if got := s.timeToRepair(s.older); got != 4*time.Second {
-			t.Errorf("repair began after %v, and the log spoke after 4s", got)
-		}
-	}, func(s *testServer) { s.logStalled = true })
-}
-
-// When liars withhold, the late forwards end before the close, and repairs take their place.
-func TestRepairsKeepALinkFullButDoNotMakeItSo(t *testing.T) {
-	now := time.Now()
-	earlier := now.Add(-testPeriod / 2)
-	for name, test := range map[string]struct {
-		full, repaired time.Time
-		want           bool
-	}{
-		"full, then repairs":  {earlier, now, true},
-		"both long ago":       {earlier, earlier, false},
-		"repairs, never full": {time.Time{}, now, false},
+func TestNoFragmentMovesWhileTheLogIsStalled(t *testing.T) {
+	for name, waited := range map[string]func(*testServer, testSubmission) time.Duration{
+		"a repair": func(s *testServer, p testSubmission) time.Duration { s.admit(p); return s.timeToAsk(s.older, true) },
+		"a peer's pull": func(s *testServer, p testSubmission) time.Duration {
+			start := time.Now()
+			if s.upload(p, p.Body); s.served(p.id(), false) == nil {
+				return never
+			}
+			return time.Since(start)
+		},
 	} {
-		in := inboundLink{lastFull: test.full, lastRepair: test.repaired, closedAt: now}
-		if got := in.wasFullAtClose(now, testPeriod); got != test.want {
-			t.Errorf("%s: overdue is %v", name, got)
-		}
+		withServer(t, func(s *testServer) {
+			time.AfterFunc(4*time.Second, func() { s.BlockApplied(nil) })
+			if got := waited(s, newSubmission(testScheme, 1)); got != 4*time.Second {
+				t.Errorf("%s waited %v, and the log spoke after 4s", name, got)
+			}
+		}, withholding, func(s *testServer) { s.logStalled = true })
 	}
 }

@@ -7,10 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
-	"github.com/lanternwall/lanternwall/internal/round/roundtest"
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
@@ -19,8 +17,8 @@ import (
 )
 
 // An element of q is a zero to a sketch, and then corrupts sums with nobody to convict.
-// The wire carries any bytes, so each way in must refuse it. For the files, see
-// FuzzRoundFiles.
+// The wire carries any bytes, so each way in must refuse it. For the file, see
+// FuzzSavedSums.
 
 // withQ returns a copy of b whose first element is q.
 func withQ(b []byte) []byte {
@@ -33,7 +31,7 @@ func namingQ(t *testing.T, server int) (testSubmission, []byte) {
 	p := newSubmission(testScheme, 1)
 	fragment := withQ(p.fragment(server))
 	p.Declaration.FragmentHashes[server-1] = upload.HashFragment(p.Header, server, field.Elements(fragment))
-	p.Sign(roundtest.ClientKey(1))
+	p.Finish()
 	if upload.Check(p.Header, server, field.Elements(fragment)) != nil {
 		t.Fatal("something else is wrong with the fragment")
 	}
@@ -44,59 +42,37 @@ func namingQ(t *testing.T, server int) (testSubmission, []byte) {
 func claimingQ() testSubmission {
 	p := newSubmission(testScheme, 1)
 	p.Declaration.Claim[0] = field.Q
-	p.Sign(roundtest.ClientKey(1))
+	p.Finish()
 	return p
 }
 
 func TestTrapElementOfQInABody(t *testing.T) {
-	withServer(t, func(s *testServer) {
-		p := newSubmission(testScheme, 1)
-		for _, body := range [][]byte{withQ(p.Body), p.Body[field.ElementSize:], nil} {
-			if s.Upload(&submission.Submission{Header: p.Header, Body: body}) == nil || s.Pushes > 0 {
-				t.Error("a malformed body was forwarded")
-			}
-		}
-		if s.Upload(&submission.Submission{Header: p.Header, Body: p.Body}) != nil || s.Pushes != 6 {
-			t.Error("a valid body was not")
-		}
-	})
-}
-
-func TestTrapElementOfQInAForward(t *testing.T) {
-	p, fragment := namingQ(t, self)
-	for name, m := range map[string]*wire.Forward{"fragment": {Header: p.Header.Bytes(), Attachment: fragment}, "header": claimingQ().forward()} {
+	p := newSubmission(testScheme, 1)
+	for name, body := range map[string][]byte{"": p.Body, "with q": withQ(p.Body), "short": p.Body[field.ElementSize:], "none": nil} {
 		withServer(t, func(s *testServer) {
-			s.HandleForward(1, m)
-			if s.Rejected != 1 {
-				t.Errorf("it passed in the %s", name)
+			taken := s.upload(p, body) == wire.Send
+			time.Sleep(time.Second)
+			if packed := submitted[ledger.Roster](s) != nil; taken != (name == "") || packed != taken {
+				t.Errorf("%q: it was taken: %v; packed: %v", name, taken, packed)
 			}
 		})
+	}
+}
+
+// A header that no honest server passes is never admitted.
+func TestTrapElementOfQInAPull(t *testing.T) {
+	if p, fragment := namingQ(t, self); passedWith(t, p, fragment) {
+		t.Error("it passed in the fragment")
+	}
+	if p := claimingQ(); passedWith(t, p, p.fragment(self)) {
+		t.Error("it passed in the header")
 	}
 }
 
 func TestTrapElementOfQInARepairFragment(t *testing.T) {
-	p, fragment := namingQ(t, 1)
-	m := p.repairReply(1, self)
-	m.Attachment = fragment
-	if offered(t, p, m) {
+	if p, fragment := namingQ(t, 1); repairedWith(t, p, fragment) {
 		t.Error("it passed")
 	}
-}
-
-func TestTrapElementOfQInARepairHeader(t *testing.T) {
-	p := claimingQ()
-	withServer(t, func(s *testServer) {
-		s.older.Locked(func() {
-			s.older.Repair(s.T.Context(), []receipt.SubmissionID{p.submissionID()}, s.older.SeedsGoal(), func() bool { return true })
-		})
-		if s.holding(p) != nil {
-			t.Error("it passed")
-		}
-	}, servingRepairs(func(from int) *wire.Held {
-		m := p.repairReply(from, self)
-		m.Attachment = nil
-		return m
-	}))
 }
 
 // Server 1's sum would be right, were q allowed.
@@ -104,22 +80,16 @@ func TestTrapElementOfQInAFetchedSum(t *testing.T) {
 	p := newSubmission(testScheme, 1)
 	for peers, want := range map[int][]byte{5: nil, 6: p.fragment(self)} {
 		withServer(t, func(s *testServer) {
-			own := underLock(s.older, func() field.Vector { return s.older.fetchBucketSum(&round.Bucket{SignedBy: 5}) })
-			if !bytes.Equal(own.Bytes(), want) {
+			if !bytes.Equal(s.fetchSum(5), want) {
 				t.Errorf("the sum from %d peers is wrong", peers)
 			}
 			if want != nil {
 				s.WantLies("1 repair")
 			}
 		}, func(s *testServer) {
-			s.replies = func(from int, request wire.Message) []wire.Message {
-				if _, ok := request.(*wire.WantBucket); !ok || from > peers {
-					return nil
-				} else if from == 1 {
-					return []wire.Message{&wire.Held{Attachment: withQ(p.fragment(1))}}
-				}
-				time.Sleep(tick)
-				return []wire.Message{&wire.Held{Attachment: p.fragment(from)}}
+			s.sums = map[int][][]byte{1: {withQ(p.fragment(1))}}
+			for from := 2; from <= peers; from++ {
+				s.sums[from] = [][]byte{p.fragment(from)}
 			}
 		})
 	}

@@ -3,7 +3,6 @@ package whole
 import (
 	"context"
 
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/whole/audit"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
@@ -14,80 +13,76 @@ import (
 
 // A tallyStore implements [tally.Store] and [tally.Peers] for a closed round. Its exported methods
 // take the rounds' lock.
-type tallyStore struct {
-	state       *wholeTable
-	submissions [][]receipt.SubmissionID
-}
+type tallyStore struct{ w *wholeTable }
 
-// partialBucket returns a span's submissions, or nil if the span covers its entire bucket.
-func (s tallyStore) partialBucket(span tally.Span) []receipt.SubmissionID {
-	if all := s.submissions[span.Bucket]; span.To-span.From < len(all) {
-		return all[span.From:span.To]
+// part returns a span's claims, or nil if the span covers the entire bucket.
+func (b *bucket) part(span tally.Span) []*claim {
+	if span.To-span.From < len(b.claims) {
+		return b.claims[span.From:span.To]
 	}
 	return nil
 }
 
 func (s tallyStore) Await(ctx context.Context, spans []tally.Span, fragments bool) (err error) {
-	s.state.Locked(func() {
-		var parts []receipt.SubmissionID
-		for _, span := range spans {
-			if err = s.state.Await(ctx, func() bool { return s.state.buckets[span.Bucket] != nil }); err != nil {
-				return
-			}
-			if fragments && s.state.buckets[span.Bucket].fragment == nil {
-				err = context.Canceled // five servers were quicker, so this sum will never be made
-				return
-			}
-			parts = append(parts, s.partialBucket(span)...)
-		}
-		goal := s.state.SeedsGoal()
-		if fragments {
-			goal = s.state.fragmentsGoal()
-		}
-		err = s.state.RepairAll(ctx, parts, goal)
-	})
+	s.w.r.Locked(func() { err = s.w.awaitSpans(ctx, spans, fragments) })
 	return err
 }
 
-// find returns a span's bucket and, if the span is only a part of the bucket, the span's holdings.
-func (s tallyStore) find(span tally.Span) (b *bucketSums, held []*round.Holding) {
-	s.state.Locked(func() {
-		b = s.state.buckets[span.Bucket]
-		held, _ = s.state.Lookup(s.partialBucket(span))
-	})
-	return b, held
+func (w *wholeTable) awaitSpans(ctx context.Context, spans []tally.Span, fragments bool) error {
+	var singles []*claim
+	for _, span := range spans {
+		if err := w.r.Await(ctx, func() bool { return w.buckets[span.Bucket] != nil }); err != nil {
+			return err
+		}
+		if b := w.buckets[span.Bucket]; fragments {
+			if b.sum == nil {
+				return context.Canceled // five servers were quicker, so this sum will never be made
+			}
+			singles = append(singles, b.part(span)...)
+		}
+	}
+	for {
+		w.repair(ctx, singles, func(*claim) bool { return true })
+		if singles = w.missing(singles); len(singles) == 0 {
+			return nil
+		}
+		if !w.r.Sleep(ctx, round.Tick) {
+			return ctx.Err()
+		}
+	}
 }
 
-func (s tallyStore) ClaimShares(index int) []audit.ClaimShare {
-	b, _ := s.find(tally.Span{Bucket: index})
-	return b.claims
+func (s tallyStore) bucket(index int) (b *bucket) {
+	s.w.r.Locked(func() { b = s.w.buckets[index] })
+	return b
 }
+
+func (s tallyStore) ClaimShares(index int) []audit.ClaimShare { return s.bucket(index).shares }
 
 func (s tallyStore) KeyShare(span tally.Span) pad.Key {
-	b, held := s.find(span)
-	if held == nil {
+	b := s.bucket(span.Bucket)
+	if b.part(span) == nil {
 		return b.key
 	}
-	return s.state.addKeys(held)
+	return s.w.scheme.KeyShare(s.w.r.Self, b.held[span.From:span.To])
 }
 
-func (s tallyStore) FragmentSum(span tally.Span) field.Vector {
-	var b *bucketSums
-	var fragments []field.Vector
-	s.state.Locked(func() { b, fragments = s.state.buckets[span.Bucket], s.state.fragmentsOf(s.partialBucket(span)) })
-	if fragments == nil {
-		return b.fragment
+func (s tallyStore) FragmentSum(span tally.Span) (sum field.Vector) {
+	b := s.bucket(span.Bucket)
+	if b.part(span) == nil {
+		return b.sum
 	}
-	return s.state.addFragments(fragments)
+	s.w.r.Locked(func() { sum = s.w.sumOf(b.part(span)) })
+	return sum
 }
 
 func (s tallyStore) Open(ctx context.Context, step tally.Step, mine field.Vector) (opened *share.Opened, err error) {
-	s.state.Locked(func() {
+	s.w.r.Locked(func() {
 		open := func(shares round.Shares) (verifier round.ShareVerifier) {
 			opened, verifier = openVectors(shares, len(mine))
 			return verifier
 		}
-		err = s.state.OpenShares(ctx, int(step), mine.Bytes(), open)
+		err = s.w.r.OpenShares(ctx, int(step), mine.Bytes(), open)
 	})
 	return opened, err
 }

@@ -8,12 +8,13 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 // Fragments share the network with the log, and on a link that is too thin they starve the log.
-// Then everything is delivered and nobody is admitted. So when the log stalls, forwards stop until
-// the next block, and come back at a lower rate. While blocks keep coming, none of this has any
-// effect.
+// Then everything is delivered and nobody is admitted. So when the log stalls, an entry holds fragments
+// back until the next block, and then sends them at a lower rate.
+// While blocks keep coming, none of this has any effect.
 
 const (
 	minRate  = 5e6 // bytes a second
@@ -57,29 +58,30 @@ func (u *uplink) adjust(now time.Time, logStalled bool) {
 	u.limiter.SetLimitAt(now, min(limit, u.maxRate))
 }
 
-// adjustUplink adjusts the rate once a tick, unless another round has done so.
+// adjustUplink adjusts the rate, unless another round has done so in this tick.
 func (w *wholeTable) adjustUplink() {
-	for w.Sleep(w.Alive, round.Tick) {
-		if w.Since(w.uplink.lastAdjusted) >= round.Tick {
-			w.uplink.adjust(w.Now(), w.LogStalled())
-		}
+	if w.r.Since(w.uplink.lastAdjusted) >= round.Tick {
+		w.uplink.adjust(w.r.Now(), w.r.LogStalled())
 	}
 }
 
-// WaitToForward waits while the log is stalled.
-func (w *wholeTable) WaitToForward() { w.AwaitLog(w.Undecided) }
-
-// WaitToSend keeps fragments within the uplink's rate. No peer gets more than its fair part of the
-// rate, however many requests it makes.
-func (w *wholeTable) WaitToSend(to int, fragment []byte) bool {
-	u := w.uplink
-	if !w.Acquire(w.Alive, &u.slots[to-1]) {
-		return false
+// send sends a fragment or a sum, within the peer's budget and the uplink's rate. No peer gets more than
+// its fair part of the rate, however many requests it makes.
+func (w *wholeTable) send(to int, conn wire.Sender, m *wire.Fragment) error {
+	u, ctx := w.uplink, w.r.Alive
+	// An honest peer pulls each fragment once and repairs it once, unless a connection breaks.
+	if w.sent[to-1]++; w.sent[to-1] > 2*(len(w.invited)+len(w.admitted)) {
+		w.r.WaitToResend(ctx, to, len(m.Bytes))
 	}
-	defer u.slots[to-1].Release()
-	u.bytesSent += len(fragment)
-	if delay := u.limiter.ReserveN(w.Now(), len(fragment)).DelayFrom(w.Now()); delay > 0 {
-		w.Sleep(w.Alive, delay)
+	if w.r.Acquire(ctx, &u.slots[to-1]) {
+		u.bytesSent += len(m.Bytes)
+		if delay := u.limiter.ReserveN(w.r.Now(), len(m.Bytes)).DelayFrom(w.r.Now()); delay > 0 {
+			w.r.Sleep(ctx, delay)
+		}
+		u.slots[to-1].Release()
 	}
-	return w.Alive.Err() == nil
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return w.r.Send(conn, m)
 }

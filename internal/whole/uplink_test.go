@@ -1,8 +1,6 @@
 package whole
 
 import (
-	"context"
-	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,9 +10,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/internal/round/roundtest"
-	"github.com/lanternwall/lanternwall/internal/server/peer"
-	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -52,7 +47,7 @@ func TestGapFromAbsentProposersIsNoStall(t *testing.T) {
 		withServer(t, func(s *testServer) {
 			s.BlockApplied(nil)
 			time.Sleep(gap)
-			if underLock(s.older, s.older.LogStalled) != want {
+			if underLock(s.older, s.older.r.LogStalled) != want {
 				t.Errorf("after %v without a block, stalled is %v", gap, !want)
 			}
 		}, func(s *testServer) { s.Fed, s.logStalled = fedWith(30*time.Minute), true })
@@ -74,17 +69,20 @@ func TestTheUplinkIsAdjustedOnceATick(t *testing.T) {
 // A greedy peer asks for 2,000 fragments at once, and then a modest one for 100.
 func TestNoPeerGetsMoreThanItsPartOfACutPace(t *testing.T) {
 	withServer(t, func(s *testServer) {
-		r := s.older
-		r.Locked(func() {
-			r.uplink.maxRate = minRate
-			r.uplink.limiter.SetLimit(minRate)
-			r.buckets[0] = &bucketSums{fragment: make(field.Vector, 10_000)}
+		w := s.older
+		w.r.Locked(func() {
+			w.uplink.maxRate = minRate
+			w.uplink.limiter.SetLimit(minRate)
+			w.buckets[0] = &bucket{sum: make(field.Vector, 10_000)}
+			for client := range uint32(1000) { // so that both are within their budgets
+				w.invited[client]++
+			}
 		})
 		ask := func(peer, fragments int, sent *atomic.Int64) (requests *sync.WaitGroup) {
 			requests = new(sync.WaitGroup)
 			for range fragments {
 				requests.Go(func() {
-					s.HandleRequest(s.T.Context(), peer, &wire.WantBucket{Round: r.Number}, roundtest.SendFunc(func(wire.Message) { sent.Add(1) }))
+					s.HandleRequest(s.T.Context(), peer, &wire.WantBucket{Round: w.r.Number}, roundtest.SendFunc(func(wire.Message) { sent.Add(1) }))
 				})
 			}
 			synctest.Wait()
@@ -100,75 +98,23 @@ func TestNoPeerGetsMoreThanItsPartOfACutPace(t *testing.T) {
 	})
 }
 
-// linked returns a server's links, on which every peer is at address.
-func linked(server int, address string, meter func(net.Conn) net.Conn) *peer.Links {
-	config := peer.Config{Self: server, Key: testFed.Key(server).Identity, MaxRequest: 1 << 20, MaxConnAge: testPeriod,
-		Meter: meter}
-	config.Wrap = func(_ int, c wire.Conn) wire.Conn { return c }
-	for i, card := range testFed.Servers {
-		config.Keys[i] = card.Identity
-	}
-	config.Locate = func(int) string { return address }
-	return must.Get(peer.New(config))
-}
-
-// The entry is slow to connect, and its peer slower to confirm. A slow machine can
-// only add to the delays, and to the time that the test has taken.
-func TestForwardSaysHowLongItTook(t *testing.T) {
-	t.Parallel()
-	const connecting, confirming = 100 * time.Millisecond, 400 * time.Millisecond
-	ctx, stop := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer stop()
-	listener, came := must.Get(net.Listen("tcp", "127.0.0.1:0")), make(chan *wire.Forward, 1000)
-	receiver := linked(1, "", func(c net.Conn) net.Conn { return c })
-	running.Go(func() {
-		receiver.Run(ctx, listener, func(_ context.Context, _ int, m wire.Message, _ wire.Conn) error {
-			if forward, ok := m.(*wire.Forward); ok {
-				came <- forward
-				time.Sleep(confirming)
-			}
-			return nil
-		})
-	})
-	links := linked(self, listener.Addr().String(), func(c net.Conn) net.Conn { time.Sleep(connecting); return c })
-	s := newTestServer(t)
-	s.peers = links
-	defer s.start()()
-	running.Go(func() { links.Run(ctx, must.Get(net.Listen("tcp", "127.0.0.1:0")), nil) })
-
-	start, client := time.Now(), uint32(0)
-	expectDelay := func(tag byte, least time.Duration) {
-		for time.Since(start) < time.Minute { // a push is not a promise
-			client++ // each is forwarded once
-			body := &submission.Submission{Header: &submission.Header{Round: s.older.Number, Client: client},
-				Body: make([]byte, s.older.Layout().Body)}
-			body.Packets[0] = []byte{tag}
-			s.Upload(body)
-			for again := time.After(5 * time.Second); again != nil; {
-				select {
-				case <-again:
-					again = nil
-				case m := <-came:
-					if m.Packet[0] != tag {
-						continue
-					}
-					if delay := time.Duration(m.Delay) * time.Millisecond; delay < least || delay > 2*time.Since(start) {
-						t.Fatalf("after %v a forward says that it took %v, want at least %v", time.Since(start), delay,
-							least)
-					}
-					return
+func TestFragmentsBeyondAPeersBudgetComeSlowly(t *testing.T) {
+	const requests = 3000
+	for clients, slow := range map[uint32]bool{1: true, requests / 2: false} {
+		withServer(t, func(s *testServer) {
+			p, start := newSubmission(testScheme, 1), time.Now()
+			s.upload(p, p.Body)
+			s.older.r.Locked(func() {
+				for client := range clients {
+					s.older.invited[client+1]++
 				}
+			})
+			for range requests {
+				s.served(p.id(), false)
 			}
-		}
-		t.Fatal("no forward came")
+			if took := time.Since(start); (took > 0) != slow {
+				t.Errorf("with %d clients they took %v", clients, took)
+			}
+		})
 	}
-	expectDelay(1, connecting)
-	for ; links.RoundTrip(1) == 0; time.Sleep(tick) {
-		if time.Since(start) > time.Minute {
-			t.Fatal("no round trip was measured")
-		}
-	}
-	expectDelay(2, confirming)
 }

@@ -7,9 +7,9 @@
 //	pad     the encryption          share  shares and fragments
 //	field   elements and vectors
 //
-// A whole table is 284 KB, and a round's worth can fill the links between servers. Each server
-// holds a fragment of it (fragments.go). The rules for full links are in links.go and uplink.go. No
-// other kind needs them.
+// A whole table is 276 KB, and a round's worth can fill the links between servers. The entry keeps it
+// (entry.go), and each server pulls a fragment (pull.go) or rebuilds that from its peers' (repair.go).
+// The rules for full links are in links.go and uplink.go.
 package whole
 
 import (
@@ -18,66 +18,86 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/round"
-	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/round/task"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
-	"github.com/lanternwall/lanternwall/internal/whole/share"
-	"github.com/lanternwall/lanternwall/internal/whole/table"
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
+// kind is what one server's rounds share.
 type kind struct {
-	ceiling      int
-	uplink       *uplink
-	repairLimits repairLimits
+	uplink         *uplink
+	repairSlots    task.Semaphore
+	repairs        int                  // how many have begun
+	repairFailures [federation.Size]int // by peer: repairs in a row that it did not help with
 }
 
 // New returns one server's whole tables. If uplinkMbit is set, the server sends no
 // more megabits a second of fragments than that.
-func New(fed *federation.Federation, uplinkMbit int) round.Kind {
-	return &kind{fed.Ceiling, newUplink(uplinkMbit), newRepairLimits()}
+func New(uplinkMbit int) round.Kind {
+	return &kind{uplink: newUplink(uplinkMbit), repairSlots: task.Semaphore{Free: maxRepairs}}
 }
 
-func (k *kind) MaxAttachment() int {
-	return field.ElementSize * share.FragmentLen(table.ShapeFor(k.ceiling).Len())
-}
-
-// A wholeTable is one round's table at one server: a [round.Table]. The lock guards its fields.
+// A wholeTable is one round's table at one server: a [round.Table] and its [round.Bodies]. The lock
+// guards its fields.
 type wholeTable struct {
-	*round.Round
-	scheme       upload.Scheme
-	uplink       *uplink
-	repairLimits repairLimits
+	*kind
+	r      *round.Round
+	scheme upload.Scheme
 
-	fragments      map[uint32]heldFragment // by client
-	inbound        inboundLink
-	lastSumFailure time.Time
+	// As an entry.
+	invited   map[uint32]int  // by client: how often it was asked for its body
+	bodies    map[uint32]body // by client
+	uploaders []uint32        // oldest first
+	maxBodies int
+
+	fragments map[uint32]heldFragment // by client
+	pulls     map[item]*pull          // also those that were answered, so that each is asked for once
+	sources   [federation.Size]source
+	sent      [federation.Size]int // by peer: fragments and sums
+	reports   [federation.Size]report
+	lastFull  time.Time // when the link was last full
+	overran   bool      // it was still busy with this round near the deadline
+
 	savedSums      map[int]field.Vector // fragment sums from before a restart; nil until read
-	buckets        map[int]*bucketSums  // by index, once summed
+	lastSumFailure time.Time
+	admitted       map[uint32]admission // by client
+	buckets        map[int]*bucket      // by index, once summed
 
-	sum *tally.Sum // from this server's audit, and then the one that the verdict names
+	auditResult []byte // see [wholeTable.submitAudit]
+	auditHash   [32]byte
+	sum         *tally.Sum // from this server's audit, and then the one that the verdict names
 }
 
 func (k *kind) NewTable(r *round.Round) round.Table {
 	w := &wholeTable{
-		Round: r, scheme: upload.For(r.Federation.ID(), r.Number, r.Terms),
-		uplink: k.uplink, repairLimits: k.repairLimits,
-		fragments: map[uint32]heldFragment{}, buckets: map[int]*bucketSums{},
+		kind: k, r: r, scheme: upload.For(r.Federation.ID(), r.Number, r.Terms),
+		invited: map[uint32]int{}, bodies: map[uint32]body{}, fragments: map[uint32]heldFragment{},
+		pulls: map[item]*pull{}, admitted: map[uint32]admission{}, buckets: map[int]*bucket{},
 	}
+	w.maxBodies = maxBodyBytes / field.ElementSize / w.scheme.Shape.Len()
 	r.Spawn(w.loadSums)
-	r.Spawn(w.adjustUplink)
+	r.Spawn(w.watch)
 	return w
+}
+
+// watch does what no signal announces.
+func (w *wholeTable) watch() {
+	for w.r.Sleep(w.r.Alive, round.Tick) {
+		w.adjustUplink()
+		w.watchLink()
+		w.dropBodies()
+		for i := range w.sources {
+			w.sources[i].changed.Broadcast()
+		}
+	}
 }
 
 func (w *wholeTable) Layout() round.Layout {
 	shape := w.scheme.Shape
-	l := round.Layout{
-		Attachment: field.ElementSize * w.scheme.FragmentLen(),
-		Sum:        2 * field.ElementSize * shape.Len(),
-		Reveals:    func(int) int { return 0 },
-	}
+	l := round.Layout{Sum: 2 * field.ElementSize * shape.Len(), Reveals: func(int) int { return 0 }, Bodies: w}
 	l.Share = func(step, clients int) int {
 		if step >= int(tally.Steps) {
 			return 0
@@ -91,24 +111,11 @@ func (w *wholeTable) Layout() round.Layout {
 	return l
 }
 
-// Check verifies a header's declaration and, if there is one, a server's fragment.
-func (w *wholeTable) Check(header *submission.Header, server int, fragment []byte) error {
-	if fragment == nil {
-		_, err := upload.ParseDeclaration(header.Claim)
-		return err
-	}
-	vector, err := field.Parse(fragment, w.scheme.FragmentLen())
-	if err != nil {
-		return err
-	}
-	return upload.Check(header, server, vector)
-}
-
 // tallyRound returns the closed round as package tally sees it. Package tally runs without the lock.
 func (w *wholeTable) tallyRound() *tally.Round {
-	store := tallyStore{w, w.Buckets}
+	store := tallyStore{w}
 	return &tally.Round{
-		Scheme: w.scheme, Server: w.Self, MinCrowd: w.Federation.MinCrowd, Buckets: w.Buckets,
+		Scheme: w.scheme, Server: w.r.Self, MinCrowd: w.r.Federation.MinCrowd, Buckets: w.r.Buckets,
 		Store: store, Peers: store,
 	}
 }
@@ -118,22 +125,22 @@ func (w *wholeTable) tallyRound() *tally.Round {
 func (w *wholeTable) Audit(ctx context.Context) (v record.Verdict, encoded []byte, err error) {
 	closed := w.tallyRound()
 	var result *tally.Result
-	w.Unlocked(func() { result, v, err = closed.Audit(w.Unaudited) })
+	w.r.Unlocked(func() { result, v, err = closed.Audit(w.r.Unaudited) })
 	switch {
 	case result != nil:
-		err = w.SubmitAudit(result.Bytes())
+		err = w.submitAudit(result.Bytes())
 	case err == nil:
 		return v, nil, nil
 	}
-	if err != nil && !w.Audited() {
+	if err != nil && !w.r.Audited() {
 		return v, nil, err
 	}
-	agreed, err := w.AwaitAudit(ctx)
+	agreed, err := w.awaitAudit(ctx)
 	if err != nil {
 		return v, nil, err
 	}
 	var sum *tally.Sum
-	w.Unlocked(func() {
+	w.r.Unlocked(func() {
 		if result, err = tally.ParseResult(w.scheme, agreed); err == nil {
 			v, sum, err = closed.Tags(ctx, result)
 		}
@@ -145,20 +152,36 @@ func (w *wholeTable) Audit(ctx context.Context) (v record.Verdict, encoded []byt
 	return v, encoded, err
 }
 
-// ServeProducts has nothing to send: every share of a whole table is in the feed.
-func (w *wholeTable) ServeProducts(context.Context, int, *wire.WantProducts, round.Replier) error {
+func (w *wholeTable) Serve(_ context.Context, to int, request wire.Message, conn round.Replier) error {
+	switch m := request.(type) {
+	case *wire.WantFragments:
+		return w.serveFragments(to, m, conn)
+	case *wire.WantBucket:
+		return w.serveBucket(to, m.Bucket, conn)
+	case *wire.WantAudit:
+		return w.serveAudit(conn)
+	}
 	return nil
 }
 
+// Forget also gives the fragments' memory to the next round.
 func (w *wholeTable) Forget() {
+	for _, f := range w.fragments {
+		wire.Recycle(f.bytes)
+	}
+	clear(w.fragments)
+	clear(w.bodies)
+	clear(w.admitted)
 	clear(w.buckets)
-	w.savedSums, w.sum = nil, nil
+	clear(w.pulls)
+	clear(w.sources[:])
+	w.savedSums, w.auditResult, w.sum = nil, nil, nil
 }
 
 func (w *wholeTable) Adopt(v record.Verdict, encoded []byte) (matches bool) {
 	var sum *tally.Sum
 	own := w.sum
-	w.Unlocked(func() {
+	w.r.Unlocked(func() {
 		var err error
 		sum, err = tally.ParseSum(w.scheme, encoded)
 		if matches = err == nil && sum.Hash() == v.Sum; matches && own != nil && own.Hash() == v.Sum {
@@ -173,6 +196,6 @@ func (w *wholeTable) Adopt(v record.Verdict, encoded []byte) (matches bool) {
 
 func (w *wholeTable) Texts(ctx context.Context, result *record.Record) (err error) {
 	closed, sum := w.tallyRound(), w.sum
-	w.Unlocked(func() { result.Posts, err = closed.Texts(ctx, result.Verdict, sum) })
+	w.r.Unlocked(func() { result.Posts, err = closed.Texts(ctx, result.Verdict, sum) })
 	return err
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
 )
 
-// This file is how news of a changed federation travels. See "Eras" in docs/protocol.md.
+// This file is how news of a changed federation travels. See "Eras" in docs/protocol/federation.md.
 
 // A Protocol is the name that both sides must give in the TLS handshake (ALPN).
 type Protocol string
@@ -57,26 +57,28 @@ var ErrFalseFile = errors.New("a false federation file")
 
 // FetchEra returns the federation in a later era than known's, if whoever answers at that client
 // address can prove such an era. The file carries its own signatures, so neither side authenticates
-// the other. A nil dial connects directly.
+// the other. A nil dial connects directly. The messages in first are sent before the request.
 func FetchEra(
-	ctx context.Context, dial DialFunc, address string, known *federation.Federation,
+	ctx context.Context, dial DialFunc, address string, known *federation.Federation, first ...Message,
 ) (*federation.Federation, error) {
 	_, key, _ := ed25519.GenerateKey(nil) // it never fails
 	dial = LimitReads(dial, 2*federation.MaxFile)
-	conn, err := protocol.dial(ctx, dial, address, key, func(ed25519.PublicKey) bool { return true })
+	conn, err := protocol.dial(ctx, dial, address, key, anyKey)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if err := conn.Send(&WantFederation{Era: uint32(known.Era())}); err != nil {
-		return nil, err
+	for _, m := range append(first, &WantFederation{Era: uint32(known.Era())}) {
+		if err := conn.Send(m); err != nil {
+			return nil, err
+		}
 	}
 	for range maxUnsolicited {
 		switch m, err := conn.Receive(federation.MaxFile + MaxControlMessage); m := m.(type) {
 		case nil:
 			return nil, err
-		case *Era, *Moved, *Status:
+		case *Era, *Moved, *Status, *Attested, *FrontCertificate:
 		case *Data:
 			next, err := laterEra(m.Bytes, known)
 			if err != nil {

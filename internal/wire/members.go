@@ -5,7 +5,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
 )
 
-// This file is what expired members and newsrooms say on the client port. See "Members" in docs/protocol.md.
+// This file is what expired members and newsrooms say on the client port. See "Members" in docs/protocol/ledger.md.
 
 // Rejoin asks a server to put an expired member's rejoin request in the log. The reply is a
 // Status once it is there, or a Refusal if there is no number to be had.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ed25519"
@@ -16,6 +17,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
@@ -194,4 +197,37 @@ func TestNoHonestStreamIsTakenForSomethingElse(t *testing.T) {
 		}
 		conn.Close()
 	}
+}
+
+func TestADealingComesInShortRecords(t *testing.T) {
+	near, far := net.Pipe()
+	defer near.Close()
+	public, key, _ := ed25519.GenerateKey(nil)
+	go func() {
+		dial := func(context.Context, string, string) (net.Conn, error) { return near, nil }
+		must.Get(Dial(t.Context(), dial, "", key, public)).Send(&Upload{Deal: new(Deal)})
+	}()
+	conn, _, err := must.Get(NewAcceptor(key, anyKey)).Accept(t.Context(), far)
+	must.Get(must.Get(conn, err).Receive(MaxUpload))
+	if size := conn.socket.recordLen(); size > 2<<10+recordOverhead {
+		t.Errorf("its last record has %d bytes", size)
+	}
+}
+
+func TestAHijackedConnectionOutlivesTheHandshakesDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer near.Close()
+		public, key, _ := ed25519.GenerateKey(nil)
+		go func() {
+			dial := func(context.Context, string, string) (net.Conn, error) { return near, nil }
+			must.Get(Dial(t.Context(), dial, "", key, public)).Receive(1)
+		}()
+		conn, _, err := must.Get(NewAcceptor(key, anyKey)).Accept(t.Context(), far)
+		stream := must.Get(conn, err).Hijack()
+		time.Sleep(2 * writeTimeout)
+		if err := Write(stream, &Done{}); err != nil {
+			t.Error(err)
+		}
+	})
 }

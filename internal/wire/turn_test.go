@@ -19,10 +19,8 @@ func TestAHandshakeWaitsForItsTurnAndSaysIfItIsSpare(t *testing.T) {
 		acceptor = acceptor.InTurn(func(_ context.Context, spare bool) error { said <- spare; return c.refusal })
 		near, far := net.Pipe()
 		go acceptor.Accept(t.Context(), far)
-		dial := map[bool]func(context.Context, DialFunc, string, ed25519.PrivateKey, ed25519.PublicKey) (Conn, error){
-			false: Dial, true: DialSpare,
-		}[c.spare]
-		_, err := dial(t.Context(), func(context.Context, string, string) (net.Conn, error) { return near, nil }, "", key, public)
+		dial := ClientPort{Identity: public, Spare: c.spare}.Dial
+		_, err := dial(t.Context(), func(context.Context, string, string) (net.Conn, error) { return near, nil }, "", key)
 		if spare := <-said; spare != c.spare || (err == nil) != (c.refusal == nil) {
 			t.Errorf("%+v: spare is %v, and the error %v", c, spare, err)
 		}

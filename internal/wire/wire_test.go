@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
@@ -28,25 +28,40 @@ var vectors = []struct {
 	message Message
 	hex     string
 }{
-	{&Status{federation.Enrolled, 7, 9, true, 1000, receipt.Admission{Round: 8, Header: [4]byte{1, 2, 3, 4}}, federation.Ticket{}}, "01" + "01" + "00000007" + "0000000000000009" + "01" + "00000000000003e8" + "0000000000000008" + "01020304"},
+	{&Status{federation.Enrolled, 7, 9, true, 1000, submission.Admission{Round: 8, Header: [4]byte{1, 2, 3, 4}}, federation.Ticket{}, NewKeys{}}, "01" + "01" + "00000007" + "0000000000000009" + "01" + "00000000000003e8" + "0000000000000008" + "01020304" + "00"},
+	{&Status{Standing: federation.Enrolled, NewKeys: NewKeys{2: {Round: 3}}}, "01" + "01" + zeros(33) + "04" + "0000000000000003" + zeros(8+1216+64)},
+	{&NewKey{3, 4, [1216]byte{5}, [64]byte{6}}, "39" + "0000000000000003" + "0000000000000004" + "05" + zeros(1215) + "06" + zeros(63)},
 	{&Enrol{[]byte{1}}, "02" + "0000000101"},
 	{&Refusal{Used}, "0301"},
-	{&Follow{258, true, Posts}, "04" + "0000000000000102" + "01" + "02"},
-	{&Update{3, true, []byte{7}, Digests, []byte{8}}, "0b" + "0000000000000003" + "01" + "0000000107" + "01" + "0000000108"},
+	{&FrontCertificate{3, [64]byte{9}}, "1a" + "0000000000000003" + "09" + zeros(63)},
+	{&Attested{&Refusal{Used}, [64]byte{9}}, "1b" + "0301" + "09" + zeros(63)},
+	{&Follow{258, true, Posts, true}, "04" + "0000000000000102" + "01" + "02" + "01"},
+	{&Update{300, true, []byte{7}, Digests, []byte{8}}, "0b" + "ac02" + "01" + "0107" + "01" + "0108"},
 	{&Round{[]byte{1}}, "05" + "0000000101"},
-	{&Offer{[]byte{1, 2}, true}, "06" + "000000020102" + "01"},
-	{&OfferReply{3, Closed}, "07" + "0000000000000003" + "03"},
+	{&Upload{3, nil, [4]byte{1}, [16]byte{2}, []byte{4}, submission.MACs{6: {5}}}, "09" + "03" + "00" + "0104" + "02" + zeros(15) + zeros(48) + "05" + zeros(7) + "01000000"},
+	{&Upload{Deal: &Deal{submission.Signed{1}, [7][1616]byte{6: {2}}}, Claim: []byte{}}, "09" + "00" + "01" + "00" + zeros(16+56) + "01" + zeros(767) + zeros(6*1616) + "02" + zeros(1615)},
+	{&UploadReply{3, Undealt}, "07" + "0000000000000003" + "06"},
+	{&Receipt{3, 0x42, submission.MACs{1: {8}, 6: {9}}}, "0a" + "03" + "42" + "08" + zeros(7) + "09" + zeros(7)},
+	{&WantKeys{3}, "0d" + "0000000000000003"},
+	{&Keys{3, [7][]byte{6: {9}}}, "0e" + "0000000000000003" + zeros(6*4) + "0000000109"},
+	{&WantAttendance{3}, "0f" + "0000000000000003"},
+	{&Attendance{3, []byte{9}}, "10" + "0000000000000003" + "0000000109"},
+	{&WantBatches{3, [][32]byte{{9}}}, "20" + "0000000000000003" + "00000001" + "09" + zeros(31)},
+	{&Batch{[32]byte{9}, []byte{1}, []byte{}}, "35" + "09" + zeros(31) + "0000000101" + "00000000"},
+	{&WantUnlogged{3}, "36" + "0000000000000003"},
+	{&Receipts{4, []submission.MAC{{5}}}, "22" + "00000004" + "00000001" + "05" + zeros(7)},
+	{&WantRoots{3, [][32]byte{{9}}}, "25" + "0000000000000003" + "00000001" + "09" + zeros(31)},
+	{&WantFragments{3, true, 4, []ClaimID{{5, [32]byte{9}}}}, "37" + "0000000000000003" + "01" + "00000004" + "00000001" + "00000005" + "09" + zeros(31)},
+	{&Fragment{5, []byte{1, 2}}, "38" + "00000005" + "00000002" + "0102"},
+	{&WantBucket{3, 5}, "2c" + "0000000000000003" + "00000005"},
+	{&Roots{[]DealtRoots{{1, submission.Shared{Dealing: submission.Context{Key: [32]byte{2}, Client: 3, First: 4, Life: 5}, Roots: submission.SharedRoots{{7}}}}}},
+		"26" + "00000001" + "0001" + "02" + zeros(31) + "00000003" + "0000000000000004" + "05" + "07" + zeros(479)},
+	{&Offer{3, true}, "06" + "0000000000000003" + "01"},
 	{&Body{[]byte{1, 2}}, "08" + "000000020102"},
-	{&Packets{[][]byte{{9}}}, "09" + "00000001" + "0000000109"},
-	{&Receipt{3, []byte{9}}, "0a" + "0000000000000003" + "0000000109"},
 	{&Moved{7, []byte{9}}, "0c" + "07" + "0000000109"},
-	{&Forward{[]byte{1}, []byte{2}, []byte{3}, 4}, "20" + "0000000101" + "0000000102" + "00000004" + "0000000103"},
 	{&Subscribe{3}, "21" + "0000000000000003"},
-	{&BucketSignature{4, []byte{5}}, "22" + "00000004" + "0000000105"},
 	{&Share{6, []byte{}}, "23" + "00000006" + "00000000"},
 	{&Cosignature{[]byte{1}}, "24" + "0000000101"},
-	{&WantHeld{3, true, []uint32{1, 2}}, "25" + "0000000000000003" + "01" + "000000020000000100000002"},
-	{&Held{[]byte{1}, []byte{2}, []byte{}}, "26" + "0000000101" + "0000000102" + "00000000"},
 	{&Vouch{true, false}, "34" + "01" + "00"},
 	{&Witness{2, [32]byte{31: 9}}, "30" + "00000002" + strings.Repeat("00", 31) + "09"},
 	{&WantAudit{3}, "31" + "0000000000000003"},
@@ -59,7 +74,6 @@ var vectors = []struct {
 	{&Data{[]byte{1}}, "2a" + "0000000101"},
 	{&Done{}, "2b"},
 	{&Pulse{}, "3b"},
-	{&WantBucket{3, 4}, "2c" + "0000000000000003" + "00000004"},
 	{&Era{2}, "14" + "00000002"},
 	{&WantFederation{2}, "15" + "00000002"},
 	{&WantEraSnapshot{}, "32"},
@@ -100,8 +114,12 @@ func encode(t testing.TB, m Message) []byte {
 }
 
 func TestVectors(t *testing.T) {
-	if len(vectors) != len(newMessage) {
-		t.Errorf("%d vectors for %d kinds", len(vectors), len(newMessage))
+	kinds := map[kind]bool{}
+	for _, v := range vectors {
+		kinds[v.message.kind()] = true
+	}
+	if len(kinds) != len(newMessage) {
+		t.Errorf("vectors for %d of %d kinds", len(kinds), len(newMessage))
 	}
 	for _, v := range vectors {
 		b := encode(t, v.message)
@@ -202,7 +220,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 		config.NextProtos, config.VerifyConnection = offered, nil // so only the server can refuse
 		c, err := tls.Dial("tcp", echo(t, serverKey, clientPublic), config)
 		if err == nil {
-			Write(c, &Offer{Header: []byte("header")})
+			Write(c, &Offer{Round: 1})
 			_, err = Read(c, MaxControlMessage)
 			c.Close()
 		}

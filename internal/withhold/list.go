@@ -1,5 +1,5 @@
 // Package withhold is what a server and a mirror share about posts whose texts they do
-// not hold (docs/protocol.md, "Withholding"). It keeps the list of the posts that the
+// not hold (docs/protocol/records.md, "Withholding"). It keeps the list of the posts that the
 // operator withholds, and asks other servers for the remaining texts.
 //
 // The list is a file beside the data, so that the list outlives the data. A server keeps it

@@ -29,8 +29,15 @@ func clientCommand() *cobra.Command {
 			overwriteFreedMemory()
 			DetachOutput(cmd, false, slog.LevelInfo)
 			out := cmd.OutOrStdout()
-			ready := func(url string) { fmt.Fprintf(out, "Read and post at %s\nKeep that address to yourself.\n", url) }
 			onChange := func(s string) { fmt.Fprintln(out, time.Now().Format(time.TimeOnly), s) }
+			ready := func(url string) {
+				fmt.Fprintf(out, "Read and post at %s\nKeep that address to yourself.\n", url)
+				if outputIsTerminal() {
+					go page.FollowWait(cmd.Context(), url, onChange)
+				} else {
+					fmt.Fprintln(out, "A newcomer's posts wait for a while. Only the page and a terminal show how long.")
+				}
+			}
 			return flags.unlock(cmd.Context(), func(passphrase string) error {
 				if err := flags.checkProxy(cmd, passphrase); err != nil {
 					return err
@@ -112,7 +119,7 @@ func (f *clientFlags) addHome(cmd *cobra.Command) {
 
 func (f *clientFlags) add(cmd *cobra.Command) {
 	f.addHome(cmd)
-	// Both are off by default: see [client.Config.Proxy] with journal/bug-24-source-traces.md, and
+	// Both are off by default: see [client.Config.Proxy] with journal/bugs/bug-24-source-traces.md, and
 	// [client.Config.WebSocket] with journal/browser.md.
 	cmd.Flags().StringVar(&f.proxy, "proxy", "",
 		"send everything through this `URL`, such as socks5://127.0.0.1:9050 for Tor; remembered until it is set to none")

@@ -63,7 +63,7 @@ func postCommand() *cobra.Command {
 					stopWatching()
 				}
 			})()
-			r := page.Request{Dir: flags.home, Text: text, NoWait: noWait, Cancel: cancelled, Progress: say}
+			r := page.Request{Dir: flags.home, Text: text, NoWait: noWait, Cancel: cancelled, Progress: say, OnScreen: outputIsTerminal()}
 			if cmd.Flags().Changed("crowd") {
 				r.Crowd = &crowd
 			}

@@ -33,6 +33,8 @@ var prompted bool
 
 func atTerminal() bool { return term.IsTerminal(int(os.Stdin.Fd())) }
 
+func outputIsTerminal() bool { return term.IsTerminal(int(os.Stdout.Fd())) }
+
 // screen is where a prompt writes. It is never a file, which would keep what was typed.
 func screen() io.Writer {
 	for _, f := range []*os.File{os.Stderr, os.Stdout} {

@@ -1,5 +1,5 @@
 // Package abfile keeps a file in a browser's private file system, which can
-// overwrite but cannot rename (docs/protocol.md, "The folder in a browser").
+// overwrite but cannot rename (docs/implementation/client-files.md, "The folder in a browser").
 //
 // It is an A/B file: the data is in one of two slots. A new version goes into the other slot. The
 // old version is then overwritten with zeros, because it would say which texts this client

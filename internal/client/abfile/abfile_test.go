@@ -63,7 +63,7 @@ func TestTheChangesTakeOneBlock(t *testing.T) {
 	budget := 1 << 20
 	a, b := &slot{budget: &budget}, &slot{budget: &budget}
 	id := &folder.Identity{Key: make([]byte, ed25519.PrivateKeySize)}
-	changes := id.SealChanges(id.SealState(new(folder.State)), make([]byte, outbox.ChangesSize))
+	changes := id.SealChanges(id.SealState(new(folder.State)), make([]byte, outbox.ChangesSize), folder.Receipt{})
 	if err := (SlotPair{a, b}).Write(changes); err != nil || len(a.content) != 4096 || len(b.content) != 4096 {
 		t.Errorf("slots of %d and %d bytes, and %v", len(a.content), len(b.content), err)
 	}

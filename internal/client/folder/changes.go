@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/cipher"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
@@ -22,9 +23,19 @@ func (id *Identity) changesCipher(outboxFile []byte) cipher.AEAD {
 	return newCipher([]byte("lanternwall/v1 changes file\x00"), id.Federation[:], id.Key.Seed(), outboxFile)
 }
 
+// A Receipt is the last round for which five receipts came, or zero, and the client's number in it. The changes
+// have one because a tab that is closed makes no last write. It would have to fetch that round's digests.
+type Receipt [8 + 4]byte
+
+// LastReceipt returns the receipt for [Identity.SealChanges].
+func (s *State) LastReceipt() Receipt {
+	return Receipt(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, slices.Max(s.Receipted[:])), s.Number))
+}
+
 // SealChanges encrypts what has changed since [Identity.SealState] returned outboxFile.
-func (id *Identity) SealChanges(outboxFile, changes []byte) []byte {
-	return withChecksum(id.changesCipher(outboxFile).Seal(slices.Clone(outboxTag(outboxFile)), nil, changes, nil))
+func (id *Identity) SealChanges(outboxFile, changes []byte, last Receipt) []byte {
+	plain := slices.Concat(last[:], changes)
+	return withChecksum(id.changesCipher(outboxFile).Seal(slices.Clone(outboxTag(outboxFile)), nil, plain, nil))
 }
 
 func withChecksum(body []byte) []byte {
@@ -62,8 +73,13 @@ func (id *Identity) ReadState(read func(name string) (file []byte, exists bool, 
 	changes, err := id.openChanges(outboxFile, file)
 	if err != nil {
 		return nil, err
+	} else if len(changes) < len(Receipt{}) { // they are of another outbox
+		return s, nil
 	}
-	return s, s.apply(changes)
+	if round := binary.BigEndian.Uint64(changes); round != 0 {
+		s.Receipted[round%2], s.Number, s.Confirmed = round, binary.BigEndian.Uint32(changes[8:]), true
+	}
+	return s, s.apply(changes[len(Receipt{}):])
 }
 
 // loseChanges keeps every post, because the missing changes may have cancelled any of them.

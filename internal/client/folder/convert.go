@@ -6,7 +6,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 )
 
-// This file converts an outbox of version 1, and its changes (docs/protocol.md, "The client's folder").
+// This file converts an outbox of version 1, and its changes (docs/implementation/client-files.md, "The client's folder").
 // It writes nothing: the client's next write of the outbox has the new version. Every copy of a folder is
 // converted alike, so the copies still give a post the same nonce.
 
@@ -32,7 +32,7 @@ func widen(slots []byte) (wider []byte) {
 // convertState takes the three lengths of version 1: without the holders, without the last header, and whole.
 func convertState(plain []byte) (*State, error) {
 	tailSize := len(plain) - v1HoldersOffset
-	if !slices.Contains([]int{0, headerOffset - holdersOffset, stateSize - holdersOffset}, tailSize) {
+	if !slices.Contains([]int{0, headerOffset - holdersOffset, waitOffset - holdersOffset}, tailSize) {
 		return nil, errOutbox
 	}
 	unused := plain[outboxOffset:v1SlotsOffset] // is also the first round that has not been counted

@@ -1,5 +1,5 @@
 // Package folder encodes the files in which a client keeps itself
-// (docs/protocol.md, "The client's folder"). Their names and sizes are the same
+// (docs/implementation/client-files.md, "The client's folder"). Their names and sizes are the same
 // whether or not it has ever posted.
 package folder
 
@@ -28,6 +28,7 @@ const (
 	IdentityFile   = "identity"        // written when joining
 	OutboxFile     = "outbox"          // written once a round
 	ChangesFile    = "changes"         // written every few seconds, by a client that has a page
+	KeysFile       = "server-keys"     // written about once an hour
 )
 
 const (
@@ -165,6 +166,13 @@ type State struct {
 	// LastHeader names the last header that was made from this folder. It is zero if that is not known.
 	LastHeader [4]byte
 
+	// Receipted are the last rounds, by number modulo 2, for which five receipts came, or zeros. The file keeps
+	// only those that the client must settle after a restart.
+	Receipted [2]uint64
+
+	// Settled is the first round that is not known to be settled. The file keeps none later than the outbox's unused round.
+	Settled uint64
+
 	holders [federation.Size]holder // whose the Moves are; zeros in a file from before they were noted
 
 	unremembered bool // only while converting: the outbox is from before servers remembered admissions
@@ -204,13 +212,16 @@ const (
 	outboxOffset  = movesOffset + federation.Size*moveSize
 	holdersOffset = outboxOffset + outbox.SnapshotSize
 	headerOffset  = holdersOffset + federation.Size*len(holder{})
-	stateSize     = headerOffset + len(State{}.LastHeader)
+	waitOffset    = headerOffset + len(State{}.LastHeader)
+	stateSize     = waitOffset + 1
 )
 
 // SealState encrypts s under a key that only the identity yields. The result
 // has one size, and none of it repeats from one call to the next.
 func (id *Identity) SealState(s *State) []byte {
-	plain := make([]byte, outboxOffset, stateSize)
+	aead := id.outboxCipher()
+	file := append(make([]byte, 0, 1+stateSize+aead.Overhead()), stateVersion)
+	plain := file[1:][:outboxOffset] // it is encrypted in place, and so leaves no copy of the posts
 	if s.Confirmed {
 		plain[0] = 1
 		binary.BigEndian.PutUint32(plain[1:], s.Number)
@@ -224,18 +235,28 @@ func (id *Identity) SealState(s *State) []byte {
 	if s.Proxied {
 		plain[0] |= 8
 	}
+	for i := range uint64(len(s.Receipted)) {
+		round := s.Outbox.Resume() + i
+		if s.Receipted[round%2] == round {
+			plain[0] |= 16 << i
+		}
+		if round < s.Settled {
+			plain[0] |= 64 << i
+		}
+	}
 	for i, m := range s.Moves {
 		slot := plain[movesOffset+i*moveSize:][:moveSize]
 		binary.BigEndian.PutUint64(slot, m.Version)
 		slot[8] = uint8(copy(slot[9:], m.Address))
 		slot[urlOffset] = uint8(copy(slot[urlOffset+1:], m.URL))
 	}
-	plain = append(plain, s.Outbox.Snapshot()...)
+	plain = s.Outbox.AppendSnapshot(plain)
 	for _, h := range s.holders {
 		plain = append(plain, h[:]...)
 	}
 	plain = append(plain, s.LastHeader[:]...)
-	return id.outboxCipher().Seal([]byte{stateVersion}, nil, plain, []byte{stateVersion})
+	plain = append(plain, s.Outbox.StoredWait())
+	return aead.Seal(file, nil, plain, []byte{stateVersion})
 }
 
 // OpenState undoes [Identity.SealState]. It also converts a file of an earlier version.
@@ -264,6 +285,15 @@ func parseState(plain []byte) (*State, error) {
 	}
 	s := &State{Confirmed: plain[0]&1 != 0, Number: binary.BigEndian.Uint32(plain[1:]), Outbox: *box}
 	s.HasChanges, s.BegunAnew, s.Proxied = plain[0]&2 != 0, plain[0]&4 != 0, plain[0]&8 != 0
+	for i := range uint64(len(s.Receipted)) {
+		round := box.Resume() + i
+		if plain[0]&(16<<i) != 0 {
+			s.Receipted[round%2] = round
+		}
+		if plain[0]&(64<<i) != 0 {
+			s.Settled = round + 1
+		}
+	}
 	for i := range s.Moves {
 		slot := plain[movesOffset+i*moveSize:][:moveSize]
 		address, url := slot[9:][:slot[8]], slot[urlOffset+1:][:slot[urlOffset]]
@@ -273,5 +303,6 @@ func parseState(plain []byte) (*State, error) {
 		s.holders[i] = holder(plain[holdersOffset+i*len(holder{}):])
 	}
 	copy(s.LastHeader[:], plain[headerOffset:])
+	s.Outbox.RestoreWait(plain[waitOffset])
 	return s, nil
 }

@@ -44,7 +44,7 @@ func TestChangesApplyOnlyToTheirOwnOutbox(t *testing.T) {
 	older, base := id.SealState(s), id.SealState(s)
 	s.Outbox.Add(1, "a secret", outbox.Guards{}, time.Unix(1, 0))
 	changes, _ := s.Outbox.Changes(1)
-	file := id.SealChanges(base, changes)
+	file := id.SealChanges(base, changes, Receipt{})
 	flipped := bytes.Clone(file)
 	flipped[100] ^= 1
 	for name, c := range map[string]struct {
@@ -149,5 +149,12 @@ func TestEachFormOfVersion1IsConverted(t *testing.T) {
 	}
 	if _, err := id.OpenState([]byte{stateVersion + 1}); err != errNewer {
 		t.Errorf("a later version: %v", err)
+	}
+}
+
+func TestTheKeysFileHasOneSize(t *testing.T) {
+	id, keys := &Identity{Key: make([]byte, 64)}, Keys{3: bytes.Repeat([]byte{1}, 1216)}
+	if file := id.SealKeys(keys); len(file) != len(id.SealKeys(Keys{})) || !bytes.Equal(id.OpenKeys(file)[3], keys[3]) {
+		t.Errorf("a file of %d bytes", len(file))
 	}
 }

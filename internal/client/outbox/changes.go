@@ -8,7 +8,7 @@ import (
 )
 
 // This file encodes what has changed since the last snapshot. The changes are small enough
-// to write every few seconds (docs/protocol.md, "Saving between rounds").
+// to write every few seconds (docs/implementation/client-files.md, "Saving between rounds").
 
 const (
 	// NewSlots is how many new posts the changes hold: as many as fit in a disk block of 4 KiB.

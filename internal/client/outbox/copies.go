@@ -8,7 +8,7 @@ import (
 )
 
 // This file lets a copy of the folder recognise a post that another copy has published
-// (docs/protocol.md, "An old or copied folder").
+// (docs/protocol/client.md, "An old or copied folder").
 
 // Nonces gives each post its nonce for each round. Every copy of a folder gives the same. A nonce depends on
 // the post's salt, which is erased with the post. Without it, the secret and the ID do not show who wrote a post.

@@ -8,7 +8,7 @@ import (
 )
 
 // This file has the ways in which a post is held back or cancelled
-// (docs/protocol.md, "Delaying and cancelling a post"). They change only which
+// (docs/protocol/client.md, "Delaying and cancelling a post"). They change only which
 // post Take returns, so none of them can show on the wire.
 
 // A Level is the smallest crowd in which a post may go. There are only a few,
@@ -52,32 +52,6 @@ func (p *Post) Guards() Guards {
 	return Guards{level, p.hasNewcomerWait == 0}
 }
 
-// A newcomer waits for this many rounds, at least and at most.
-const MinWait, MaxWait = 10, 120
-
-// Start draws the newcomer's wait from 64 random bits. It is called once, when
-// the client starts. The wait is counted in round numbers from the first call of Take after that,
-// so no lost connection can stretch the wait or restart it.
-func (o *Outbox) Start(random uint64) {
-	o.newcomerWait, o.firstRound = MinWait+random%(MaxWait-MinWait+1), 0
-}
-
-// SatOut says that no header left for a round that was taken. Nobody saw the client in that
-// round, so the newcomer's wait does not begin with it.
-func (o *Outbox) SatOut(round uint64) {
-	if o.firstRound == round {
-		o.firstRound = 0
-	}
-}
-
-// Wait returns how many more rounds the newcomer's wait lasts.
-func (o *Outbox) Wait() int {
-	if o.firstRound == 0 {
-		return int(o.newcomerWait)
-	}
-	return int(max(o.firstRound+o.newcomerWait, o.unused) - o.unused)
-}
-
 // MarkFound marks the posts that are here now, when the client has started or woken. Their owner
 // may want to cancel them, so they stay out of each round that is [NextRound.InGrace].
 func (o *Outbox) MarkFound() {
@@ -89,8 +63,8 @@ func (o *Outbox) MarkFound() {
 // Found reports whether [Outbox.MarkFound] has marked the post.
 func (p *Post) Found() bool { return p.found == 1 }
 
-// A forecast is the crowd to expect in a round. It is the crowd in the record that carried the
-// round's terms, because everyone who takes part has that record. A client's entry decides whether
+// A forecast is the crowd to expect in a round. It is the crowd in the newest record that
+// everyone who takes part has. A client's entry decides whether
 // the client has a newer record, and could use that to sort its suspects into two rounds.
 type forecast struct{ round, crowd uint64 }
 

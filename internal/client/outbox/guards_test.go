@@ -57,7 +57,7 @@ func TestTrapOnlyTheRecordWithTheTermsForecastsTheCrowd(t *testing.T) {
 	}
 }
 
-// Whoever cuts a client off must not be able to move the round in which its wait ends.
+// Whoever cuts a client off, for fewer than 20 rounds at a time, must not be able to move the round in which its wait ends.
 func TestTrapTheNewcomersWaitIsCountedFromTheStart(t *testing.T) {
 	for random := range uint64(MaxWait - MinWait + 1) {
 		for _, cutOff := range []bool{false, true} {
@@ -67,7 +67,7 @@ func TestTrapTheNewcomersWaitIsCountedFromTheStart(t *testing.T) {
 			const first = 1000
 			want := first + MinWait + random
 			for round := uint64(first); round <= want; round++ {
-				if cutOff && round > first && round < want-1 {
+				if cutOff && (round-first)%MaxMissed != 0 && round < want-1 {
 					continue
 				}
 				if sent := box.Take(anyRound(round, 0)).ID != 0; sent != (round == want) || box.Wait() != max(int(want-round)-1, 0) {

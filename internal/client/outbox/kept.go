@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// This file has the posts that go only on their owner's word (docs/protocol.md, "Keeping a post").
+// This file has the posts that go only on their owner's word (docs/protocol/client.md, "Keeping a post").
 // Like a guard, keeping changes only which post Take returns.
 
 // A Reason says why a post is kept. The zero Reason means that it is not.

@@ -1,5 +1,5 @@
 // Package outbox is a client's queue of posts, and the rules for when each may
-// be sent (docs/protocol.md, "The outbox"). It has no clock, so no timeout can
+// be sent (docs/protocol/client.md, "The outbox"). It has no clock, so no timeout can
 // make it send a post twice: only a round's record moves on a post that may have left.
 //
 // What the client does every round (Take, Sweep, Snapshot, Count and Settle) or every few
@@ -8,7 +8,6 @@
 package outbox
 
 import (
-	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -18,6 +17,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -86,9 +86,31 @@ type Outbox struct {
 	slots   [Slots]Post // oldest first, and unused ones last
 
 	// These are in no snapshot.
-	newcomerWait, firstRound uint64      // in rounds; the round of the first Take, or zero
-	forecasts                [2]forecast // at their round modulo 2
+	newcomerWait, firstRound uint64                 // in rounds; the round of the first Take, or zero
+	hasWait                  bool                   // newcomerWait has been drawn or restored
+	nextRandom               uint32                 // draws the one that takes its place after a long absence
+	forecasts                [2]forecast            // at their round modulo 2
+	rules                    *federation.Federation // see [Outbox.UseRules]
 }
+
+// UseRules is called before [Outbox.Start], and in each new era. Until then the rules are those of short rounds.
+func (o *Outbox) UseRules(fed *federation.Federation) {
+	o.rules = fed
+	o.fitWait()
+}
+
+// within is [federation.Federation.WithinAnHour].
+func (o *Outbox) within(rounds uint64) uint64 {
+	if o.rules == nil {
+		return rounds
+	}
+	return o.rules.WithinAnHour(rounds)
+}
+
+// lag is [federation.Federation.Lag].
+func (o *Outbox) lag() uint64 { return o.within(2) }
+
+func (o *Outbox) hasLongRounds() bool { return o.rules != nil && o.rules.Long() }
 
 // Unused returns the first round for which a header may still be made.
 func (o *Outbox) Unused() uint64 { return o.unused }
@@ -146,6 +168,8 @@ type NextRound struct {
 	Random      uint16 // fresh and random; the post goes if Random < Chance
 	Nonces      Nonces
 	InGrace     bool // the posts that [Outbox.MarkFound] has marked stay out
+
+	WaitRandom uint32 // for drawing the next newcomer's wait
 }
 
 // Take uses up a round, and returns the post to send in it, or the zero Post. The
@@ -157,7 +181,8 @@ func (o *Outbox) Take(t NextRound) (taken Post) {
 	if t.Round < o.unused {
 		panic("outbox: a second header for one round")
 	}
-	o.unused, o.firstRound = t.Round+1, cmp.Or(o.firstRound, t.Round)
+	o.arrive(t)
+	o.unused = t.Round + 1
 	cutOff, now := milliseconds(t.CutOff), milliseconds(t.Now)
 	searching := lessOrEqual(uint64(t.Random)+1, uint64(t.Chance))
 	inGrace := 0
@@ -190,9 +215,12 @@ type Evidence struct {
 
 // Settle applies a verified record. It returns the ID of the post that was sent
 // in that round, or zero. If published, the post is overwritten; if not, it waits
-// for the round after next, or is kept for the reason that Settle returns.
+// for a later round, or is kept for the reason that Settle returns.
 func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool, kept Reason) {
 	o.forecasts[r.Number%2] = forecast{r.Number + 2, uint64(r.Participants)}
+	if counted := r.Participants > 0 || r.Outcome == record.TooFew; counted && o.lag() == 1 {
+		o.forecasts[(r.Number+1)%2] = forecast{r.Number + 1, uint64(r.Participants)}
+	}
 	var sent Post
 	for i := range o.slots {
 		p := &o.slots[i]
@@ -202,9 +230,9 @@ func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool
 	if e.Included {
 		listed = 1
 	}
-	// A post that came back in the next round would show that its sender had this record in time,
-	// which the network can decide. Everyone in the round after has the record, for its terms.
-	sent.sent, sent.round, sent.Nonce = 0, r.Number+2, 0
+	// It waits for a round in which everyone has this record. Otherwise it would show that its
+	// sender had the record in time, which the network can decide.
+	sent.sent, sent.round, sent.Nonce = 0, r.Number+o.lag(), 0
 	if r.Outcome == record.Voided {
 		sent.kept |= Voided
 	}
@@ -224,7 +252,7 @@ func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool
 }
 
 // Recall takes back the post of a round whose header has reached no connection, and never will. The post waits
-// for the round after next, as after Settle. If it now waits for its owner's word, Recall returns its ID and the reason.
+// for a later round, as after Settle. If it now waits for its owner's word, Recall returns its ID and the reason.
 func (o *Outbox) Recall(round uint64) (id uint64, kept Reason) {
 	for i := range o.slots {
 		p := &o.slots[i]
@@ -232,7 +260,7 @@ func (o *Outbox) Recall(round uint64) (id uint64, kept Reason) {
 		asks := selected & equal(p.cancelledAt, 0) &^ equal(uint64(p.kept), 0)
 		id, kept = id|p.ID&-uint64(asks), kept|p.kept&Reason(-asks)
 		recalled := *p
-		recalled.sent, recalled.round, recalled.Nonce = 0, round+2, 0
+		recalled.sent, recalled.round, recalled.Nonce = 0, round+o.lag(), 0
 		p.setIf(selected, &recalled)
 	}
 	return id, kept.gravest()
@@ -310,8 +338,11 @@ func (p *Post) decode(s *cryptobyte.String) bool {
 }
 
 // Snapshot encodes the outbox. An unused slot is all zeros.
-func (o *Outbox) Snapshot() []byte {
-	b := cryptobyte.NewFixedBuilder(make([]byte, 0, SnapshotSize))
+func (o *Outbox) Snapshot() []byte { return o.AppendSnapshot(make([]byte, 0, SnapshotSize)) }
+
+// AppendSnapshot appends what [Outbox.Snapshot] returns.
+func (o *Outbox) AppendSnapshot(to []byte) []byte {
+	b := cryptobyte.NewBuilder(to)
 	b.AddUint64(o.unused)
 	b.AddUint64(o.counted)
 	for i := range o.slots {

@@ -1,5 +1,5 @@
 // Package recent is the newest posts of the bulletin, as a client that reads keeps
-// them (docs/protocol.md, "The client's folder"). It is given published rounds and
+// them (docs/implementation/client-files.md, "The client's folder"). It is given published rounds and
 // nothing else, so it cannot know which posts were the client's own.
 //
 // The posts fill a ring of pages of one size. A round rewrites only the pages that

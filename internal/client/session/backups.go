@@ -3,7 +3,7 @@ package session
 import "time"
 
 // A backupSet chooses the servers that are asked for a record that is late
-// (docs/protocol.md, "Following the bulletin"). It keeps three, so that one of them is honest.
+// (docs/implementation/client-timing.md, "Following the bulletin"). It keeps three, so that one of them is honest.
 type backupSet struct {
 	*timing
 	clock    *clock
@@ -27,19 +27,15 @@ func (b *backupSet) has(p *peer) bool { return p.link != nil && *b.isBackup.of(p
 // an outage a lying entry could be the only server that is asked.
 // A client without an entry needs no backups, because entryChooser is already trying every server.
 func (b *backupSet) choose() {
-	if !b.recordIsLate() || b.servers.entry == nil {
+	if b.servers.entry == nil {
 		return
 	}
-	b.entry.onLateRecord()
-	b.notBefore = b.clock.after(b.jitter.between(b.period/2, b.period) + b.longTimeout)
-	if b.areAllWaiting() && !b.clock.due(b.chosenAt.Add(3*b.period)) { // a link may have died unnoticed
-		return
+	if b.recordIsLate() {
+		b.chooseAnew()
 	}
-	b.release()
-	b.chosenAt, b.gotRecord = b.clock.now, false
-	b.add(b.servers.entry.peer) // so that its link is kept if a liar becomes the entry
+	// One that is of no use is replaced, or the three could be two censors and a dead server.
 	peers := b.servers.peers
-	for tried := 0; tried < len(peers) && b.servers.count(b.has) < MinAgreeing; tried++ {
+	for tried := 0; b.wasAsked != (perServer[bool]{}) && tried < len(peers) && b.servers.count(b.mayHelp) < MinAgreeing; tried++ {
 		b.cursor = (b.cursor + 1) % len(peers)
 		if p := peers[b.cursor]; !*b.wasAsked.of(p) {
 			b.add(p)
@@ -47,10 +43,39 @@ func (b *backupSet) choose() {
 	}
 }
 
+// mayHelp reports whether a backup is as good as any other server. One that is stalled is, if the entry is too.
+func (b *backupSet) mayHelp(p *peer) bool {
+	return b.has(p) && (!p.link.hasStatus() || !p.link.status.Stalled || b.servers.entry.status.Stalled)
+}
+
+// chooseAnew keeps only the entry as a backup, unless no others could do better.
+func (b *backupSet) chooseAnew() {
+	b.entry.onLateRecord()
+	b.notBefore = b.clock.after(b.jitter.between(b.period/2, b.period) + b.longTimeout)
+	if b.areAllWaiting() && !b.clock.due(b.chosenAt.Add(3*b.period)) { // a link may have died unnoticed
+		return
+	}
+	isFirst := b.wasAsked == perServer[bool]{}
+	b.release()
+	b.chosenAt, b.gotRecord = b.clock.now, false
+	b.add(b.servers.entry.peer) // so that its link is kept if a liar becomes the entry
+	for i, p := range b.servers.peers {
+		if isFirst && b.servers.holds(p.link) && b.servers.count(b.has) < MinAgreeing {
+			b.add(p) // that costs no handshake
+			b.cursor = i
+		}
+	}
+}
+
 // areAllWaiting reports whether the entry and two more backups are connected, healthy, and without the
 // next record. Three others would do no better, and would cost handshakes when the servers are slow.
 func (b *backupSet) areAllWaiting() bool {
-	isWaiting := func(p *peer) bool { return b.has(p) && p.link.isHealthy() && p.link.status.Next <= b.schedule.next }
+	isWaiting := func(p *peer) bool {
+		if b.has(p) && !p.link.hasStatus() {
+			return b.servers.holds(p.link)
+		}
+		return b.has(p) && p.link.isHealthy() && p.link.status.Next <= b.schedule.next
+	}
 	return isWaiting(b.servers.entry.peer) && b.servers.count(isWaiting) >= MinAgreeing
 }
 
@@ -73,8 +98,8 @@ func (b *backupSet) release() {
 	clear(b.isBackup[:])
 }
 
-// postpone leaves the entry a longTimeout to bring the next record.
-func (b *backupSet) postpone() { b.notBefore = b.clock.after(b.longTimeout) }
+// postpone leaves the entry a fetchTimeout to bring the next record.
+func (b *backupSet) postpone() { b.notBefore = b.clock.after(b.fetchTimeout) }
 
 // onCurrentRecord is called when a link has brought a record whose terms have yet to run out.
 // A backup that claims to have more may bring one more, since two records can be current. If its

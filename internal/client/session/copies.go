@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/update"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 // A copyFinder finds out whether the client's key has been used without its folder knowing
-// (docs/protocol.md, "An old or copied folder"). A folder is written before each header leaves, so no
+// (docs/protocol/client.md, "An old or copied folder"). A folder is written before each header leaves, so no
 // crash can bring that about. Only another copy of the folder can.
 type copyFinder struct {
 	*timing
@@ -20,15 +19,19 @@ type copyFinder struct {
 	jitter   jitter
 	schedule *schedule
 	servers  *serverPool
+	dealer   *dealer
 	fed      *federation.Federation
 	queue    Queue
 
 	reports  perServer[*wire.Status] // the latest, since a copy was last found
 	askAt    perServer[time.Time]    // a server that has been asked is not asked again before then
-	own      [2]receipt.Admission    // the last headers made, by round modulo 2
+	own      [2]submission.Admission // the last headers made, by round modulo 2
 	hasBuilt bool                    // in this session
 	found    bool                    // a copy has been found since the last header was made
-	unseen   uint64                  // the round after the last that was settled with neither a receipt nor its digests
+	unseen   uint64                  // the round after the last that was settled by its brief alone, with no receipt
+
+	// named is the admission in each server's latest Status. Unlike the reports, it outlasts the finding of a copy.
+	named perServer[submission.Admission]
 
 	// afterAborts is the round after a run of unopened rounds that the client has not used.
 	afterAborts uint64
@@ -42,26 +45,48 @@ type copyFinder struct {
 // onStatus believes in a copy once three servers report it. Even a stalled server counts,
 // because it can only be too far behind to know.
 func (c *copyFinder) onStatus(l *Link) {
-	*c.reports.of(l.peer) = l.status
+	*c.reports.of(l.peer), *c.named.of(l.peer) = l.status, l.status.Last
 	*c.earlier.of(l.peer) = c.predatesOutbox(l.status)
 	if c.servers.count(c.reportsCopy) >= MinAgreeing {
 		if !c.found {
 			c.queue.CopyFound()
 		}
-		c.found, c.reports, c.own = true, perServer[*wire.Status]{}, [2]receipt.Admission{}
+		c.found, c.reports, c.own = true, perServer[*wire.Status]{}, [2]submission.Admission{}
 	}
+}
+
+// forgetReports is called between visits, since much can happen in one long round.
+func (c *copyFinder) forgetReports() { c.found, c.reports = false, perServer[*wire.Status]{} }
+
+// admissionTo returns the key's admission to a round, if three servers agree on it, and whether three
+// of those take it for the lost outbox's.
+func (c *copyFinder) admissionTo(round uint64) (a submission.Admission, lostOutbox, agreed bool) {
+	for _, a := range c.named {
+		names := func(p *peer) bool { return *c.named.of(p) == a }
+		if a.Round == round && c.servers.count(names) >= MinAgreeing {
+			return a, c.servers.count(func(p *peer) bool { return names(p) && *c.earlier.of(p) }) >= MinAgreeing, true
+		}
+	}
+	return submission.Admission{}, false, false
+}
+
+// yield leaves a round to another folder's admission. Like a first header, it ends the excuse of a lost outbox.
+func (c *copyFinder) yield(to submission.Admission, lostOutbox bool) {
+	c.queue.Yield(to, lostOutbox)
+	c.found, c.emptyAt, c.earlier = false, time.Time{}, perServer[bool]{}
 }
 
 // predatesOutbox reports whether a Status names a round that was already open when a lost outbox was begun
 // anew. The lost outbox accounts for such an admission. Two rounds are open at once.
+// It counts paces, and not rounds, because that is how long a copy waits: see [copyFinder.hasWaited].
 func (c *copyFinder) predatesOutbox(s *wire.Status) bool {
 	return !c.emptyAt.IsZero() && s.Last.Round+uint64(c.clock.now.Sub(c.emptyAt)/c.period) <= s.Next+1
 }
 
 // onBuild notes the header that the client has made for a round, if it made one.
-func (c *copyFinder) onBuild(round uint64, id receipt.SubmissionID) {
+func (c *copyFinder) onBuild(round uint64, claim [32]byte) {
 	if c.queue.Unsent() > round {
-		c.own[round%2], c.hasBuilt, c.found = id.In(round), true, false
+		c.own[round%2], c.hasBuilt, c.found = submission.Admission{Round: round, Header: submission.NameOf(claim)}, true, false
 		c.emptyAt = time.Time{}
 	}
 }
@@ -72,17 +97,13 @@ func (c *copyFinder) mayMiss(round uint64) bool {
 	return c.servers.count(func(p *peer) bool { return *c.reports.of(p) != nil && (*c.reports.of(p)).Next == round }) > 0
 }
 
-// onSettled notes a round's result. If a copy's post could be in it unseen, only later reports can rule that out.
-func (c *copyFinder) onSettled(v *update.Verified, included bool) {
-	if !included && !v.Complete() {
-		c.unseen = v.Record.Number + 1
-	}
-}
+// onUnseen notes a round in which a copy's post could be, unseen. Only later reports can rule that out.
+func (c *copyFinder) onUnseen(round uint64) { c.unseen = round + 1 }
 
 // onRecord passes over a round that the client had no chance to use, if it was aborted unopened.
 // No copy has published a post there. After a stall the whole crowd would otherwise ask three servers.
 func (c *copyFinder) onRecord(r *record.Record) {
-	if r.Number == c.nextInTurn() && (r.Outcome == record.Stalled || r.Outcome == record.TooFew) {
+	if r.Number == c.nextInTurn() && (r.Outcome == record.Stalled || r.Outcome == record.TooFew || r.Outcome == record.RootsLost) {
 		c.afterAborts = r.Number + 1
 	}
 }
@@ -91,7 +112,7 @@ func (c *copyFinder) onRecord(r *record.Record) {
 func (c *copyFinder) nextInTurn() uint64 { return max(c.queue.Unsent(), c.afterAborts) }
 
 // hasWaited reports whether it is late enough for a header. An outbox that an earlier run began anew may be a
-// copy, whose original still runs. That one disregards rounds that close within three periods of its start.
+// copy, whose original still runs. That one disregards rounds that close within three paces of its start.
 func (c *copyFinder) hasWaited() bool { return c.clock.due(c.notBefore) }
 
 // reportsCopy reports whether a server names an admission that was not this folder's.
@@ -108,7 +129,7 @@ func (c *copyFinder) reportsCopy(p *peer) bool {
 // A round in which a lost outbox took part gets no second header.
 func (c *copyFinder) clears(p *peer, round uint64) bool {
 	report := *c.reports.of(p)
-	return report != nil && !report.Stalled && report.Next >= max(round-1, c.unseen) && report.Last.Round < round &&
+	return report != nil && !report.Stalled && report.Next >= max(round+1-c.lag, c.unseen) && report.Last.Round < round &&
 		!c.reportsCopy(p)
 }
 
@@ -122,14 +143,15 @@ func (c *copyFinder) allows(round uint64) bool {
 	unsent, eraBegan := c.queue.Unsent(), c.fed.LastSuccession().First
 	followsOn := c.hasBuilt && round <= c.nextInTurn()
 	opensEra := round == eraBegan+2 && unsent >= eraBegan // the two rounds before it admit nobody
-	return followsOn || opensEra || c.found || c.countClearing(round) >= MinAgreeing
+	needsKeys := c.long && c.dealer.isDue(round)          // of three servers, one passes on every new key
+	return (followsOn || opensEra) && !needsKeys || c.found || c.countClearing(round) >= MinAgreeing
 }
 
 // awaited returns the next round that the client could take part in, if that must wait for more reports.
 func (c *copyFinder) awaited() (round uint64, waiting bool) {
 	for round = max(c.schedule.next, c.queue.Unused()); round <= c.schedule.next+1; round++ {
 		if r := c.schedule.round(round); r != nil && !c.clock.due(c.schedule.deadlineOf(r)) {
-			return round, !c.allows(round)
+			return round, c.schedule.isReady(r) && !c.allows(round)
 		}
 	}
 	return 0, false

@@ -10,10 +10,12 @@ import (
 type headSocket struct {
 	nopSocket
 	heads []record.Head
+	last  wire.Message
 }
 
 func (s *headSocket) Send(messages ...wire.Message) {
 	for _, m := range messages {
+		s.last = m
 		if head, ok := m.(*wire.Head); ok {
 			s.heads = append(s.heads, record.Head(*head))
 		}
@@ -33,13 +35,18 @@ func TestAServerThatLacksTheLatestRecordIsShownItsHead(t *testing.T) {
 	}
 }
 
-// An offer may be sent before the link's first Status has come. The server then expects the body next.
-func TestNoHeadComesBetweenAnOfferAndItsBody(t *testing.T) {
-	s, socket := start(), new(headSocket)
-	link := s.servers.peers[0].link
-	link.socket, link.status, link.owesReply, link.replyBy = socket, nil, true, s.clock.after(s.minTurn)
-	s.fromFirst(&wire.Status{Next: 1})
-	if len(socket.heads) > 0 {
-		t.Error("a head was sent")
+// The server expects the body next. Heads and enrolments answer a link's first Status, so no offer may precede that.
+func TestNothingComesBetweenAnOfferAndItsBody(t *testing.T) {
+	s, up := built(period / 2)
+	up.submission.Body = []byte{1}
+	link, socket := s.servers.peers[0].link, new(headSocket)
+	link.socket, link.status, s.servers.entry = socket, nil, nil
+	if s.step(Event{}); socket.last != nil {
+		t.Fatalf("%T was sent before the Status", socket.last)
+	}
+	clear(s.follower.lastFollow[:])
+	s.sendFirstStatus()
+	if _, ok := socket.last.(*wire.Offer); !ok || len(socket.heads) != 1 {
+		t.Errorf("%d heads were sent, and last of all %T", len(socket.heads), socket.last)
 	}
 }

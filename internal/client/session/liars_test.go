@@ -24,7 +24,7 @@ type lateSession struct {
 // after asked.
 func startLate(first, second, asked int) *lateSession {
 	h := &lateSession{testSession: start()}
-	*h.timing, h.backups.cursor = timingFor(period, federation.Factored), asked
+	*h.timing, h.backups.cursor = timingFor(&federation.Federation{Period: period, Tables: federation.Factored}), asked
 	h.liars = []*peer{h.servers.peers[first], h.servers.peers[second]}
 	h.stalled = map[*peer]bool{h.liars[0]: true, h.liars[1]: true}
 	next := h.schedule.nextRound()
@@ -100,7 +100,7 @@ func TestTrapOneLiarCannotGiveAClientTheNumberZero(t *testing.T) {
 func TestABriefThatSettlesNothingIsCheckedOnce(t *testing.T) {
 	s := start()
 	s.follower.reads, s.servers.reads, s.unused = false, false, s.schedule.next+1
-	s.servers.entry.owesReply, s.servers.entry.replyBy = true, s.clock.after(s.minTurn)
+	s.servers.entry.hasOffer, s.servers.entry.replyBy = true, s.clock.after(s.minTurn)
 	s.publish(3 * period)
 	entry, m := s.servers.entry, update.NewSource(s.fed, s.log.Rounds[s.schedule.next], false).Message(nil, wire.NoDetail)
 	s.fromFirst(m)

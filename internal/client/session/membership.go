@@ -8,7 +8,7 @@ import (
 )
 
 // A membership keeps the client's number. It enrols the client, and brings back a client that has
-// been away for so long that it has lost its number (docs/protocol.md, "Coming back as a member").
+// been away for so long that it has lost its number (docs/protocol/client.md, "Coming back as a member").
 // One server's claim that the client has expired is enough to ask, because asking harms nothing.
 // It takes three servers to give the client another number.
 type membership struct {
@@ -25,9 +25,11 @@ type membership struct {
 	rejoinSent     perLink[bool]      // in reply to the link's latest Status
 }
 
+func (m *membership) publicKey() ed25519.PublicKey { return m.key.Public().(ed25519.PublicKey) }
+
 // enrol sends the enrolment, if a link's first Status calls the client unknown.
 func (m *membership) enrol(l *Link, first *wire.Status) {
-	if first.Standing == federation.Unknown && !l.owesReply {
+	if first.Standing == federation.Unknown {
 		l.socket.Send(&wire.Enrol{Enrolment: m.enrolment})
 	}
 }
@@ -45,8 +47,7 @@ func (m *membership) assumeNumber(number uint32) {
 	}
 }
 
-// confirmNumber takes the number in the client's first receipt. A later receipt changes
-// nothing, because it may be from before an absence.
+// confirmNumber takes the number in the client's first receipt.
 func (m *membership) confirmNumber(number uint32) {
 	m.assumeNumber(number)
 	m.confirmed = true
@@ -54,7 +55,7 @@ func (m *membership) confirmNumber(number uint32) {
 
 // rejoin asks a server that calls the client expired to take the client back.
 func (m *membership) rejoin(l *Link) {
-	if l.hasStanding(federation.Expired) && !*m.rejoinSent.of(l) && !l.owesReply {
+	if l.hasStanding(federation.Expired) && !*m.rejoinSent.of(l) && !l.hasOffer {
 		*m.rejoinSent.of(l) = true
 		l.socket.Send(&wire.Rejoin{RejoinRequest: federation.NewRejoinRequest(m.fed, m.key, l.status.Ticket)})
 	}

@@ -28,9 +28,9 @@ func (a *expiredSession) Send(messages ...wire.Message) {
 	}
 }
 
-func (a *expiredSession) Build(round uint64, terms record.Terms, cutOff time.Time, number uint32) (*submission.Submission, error) {
+func (a *expiredSession) Build(round uint64, terms record.Terms, cutOff time.Time, number uint32, keys *SealingKeys) (*submission.Submission, error) {
 	a.built = append(a.built, number)
-	return a.testSession.Build(round, terms, cutOff, number)
+	return a.testSession.Build(round, terms, cutOff, number, keys)
 }
 
 // startExpired returns a client with the number 1, whose entry has just called it expired.
@@ -94,7 +94,7 @@ func TestTrapTwoLiarsCannotTakeAClientsNumber(t *testing.T) {
 
 func TestNoRejoinComesBetweenAnOfferAndItsBody(t *testing.T) {
 	a := startExpired()
-	a.servers.entry.owesReply, a.servers.entry.replyBy = true, a.clock.after(a.minTurn)
+	a.servers.entry.hasOffer, a.servers.entry.replyBy = true, a.clock.after(a.minTurn)
 	a.statusFrom(0, wire.Status{Standing: federation.Expired})
 	if len(a.rejoins) != 1 {
 		t.Errorf("%d rejoin requests", len(a.rejoins))
@@ -111,5 +111,21 @@ func TestARemovedClientIsToldSo(t *testing.T) {
 	}
 	if a.lastStatus.Problem != ErrRemoved {
 		t.Errorf("it shows %v", a.lastStatus.Problem)
+	}
+}
+
+// After a restart, the client would look for the wrong number among the convicted.
+func TestReceiptsUnderAnOldNumberDoNotCount(t *testing.T) {
+	for number, want := range map[uint32]bool{0: true, 1: false} {
+		s, up := built(period / 2)
+		s.step(Event{})
+		s.membership.number = number
+		m := &wire.Receipt{Round: up.round.number}
+		for i, expected := range up.expected {
+			m.Add(i+1, expected.Stands)
+		}
+		if s.fromFirst(m); up.hasReceipt != want {
+			t.Errorf("with number %d, they count: %v", number, up.hasReceipt)
+		}
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
+// SealingKeys are those of one round's terms.
+type SealingKeys = [submission.Servers][]byte
+
 // A Queue holds the posts. No result of its methods may show whether it has any.
 type Queue interface {
 	// Unused returns the first round for which no header has been made.
@@ -15,8 +18,9 @@ type Queue interface {
 	Unsent() uint64
 	// Build uses up a round, and returns the round's only submission once that is durable.
 	// A post that was not written before the cut-off stays out of the submission.
-	Build(round uint64, terms record.Terms, cutOff time.Time, client uint32) (*submission.Submission, error)
-	// Saved says that the listed servers have signed the submission into its round,
+	// It deals anew to the keys in dealTo. If that is nil, the claim is bare.
+	Build(round uint64, terms record.Terms, cutOff time.Time, client uint32, dealTo *SealingKeys) (*submission.Submission, error)
+	// Saved says that the listed servers have given receipts for the submission,
 	// which also confirms the client's number.
 	Saved(round uint64, client uint32, servers []int)
 	// Settle hands over the result of each round that the client follows.
@@ -24,6 +28,9 @@ type Queue interface {
 	// CopyFound says that another copy of the folder has taken part. It may have published any post
 	// that is now waiting.
 	CopyFound()
+	// Yield uses up the round of an admission that the folder did not make, and lets the next header follow
+	// that one. Unless it is the lost outbox's, it may hold any post that is now waiting.
+	Yield(to submission.Admission, lostOutbox bool)
 }
 
 // A Result is a verified record, with what it means for the client's submission.

@@ -1,11 +1,11 @@
 package session
 
 import (
-	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -26,26 +26,23 @@ func TestRecordNeedsFiveCosignatures(t *testing.T) {
 	}
 }
 
-// offered returns a testSession whose session has sent its entry a header, and the
-// receipts that any servers could sign for it.
-func offered() (*testSession, *upload, func(signers ...int) *wire.Receipt) {
-	s := start()
-	r := s.uploader.uploadTo(s.schedule.next)
-	r.submissionID = receipt.SubmissionID{Client: 9, Header: [32]byte{1}}
-	return s, r, func(signers ...int) *wire.Receipt {
-		tree := receipt.NewTree(s.fed, r.round.number, 0, []receipt.SubmissionID{r.submissionID})
-		var signatures [federation.Size][]byte
-		for _, n := range signers {
-			signatures[n-1] = tree.Sign(s.log.Federation.Key(n))
+// receipted returns a testSession that has built a claim, and the receipts that any servers could give for it.
+func receipted() (*testSession, *upload, func(servers ...int) *wire.Receipt) {
+	s, up := built(period / 2)
+	up.startAt = s.clock.after(period / 4)
+	return s, up, func(servers ...int) *wire.Receipt {
+		m := &wire.Receipt{Round: up.round.number}
+		for _, n := range servers {
+			m.Add(n, up.expected[n-1].Stands)
 		}
-		return &wire.Receipt{Round: r.round.number, Bytes: tree.Receipt(0, signatures).Bytes()}
+		return m
 	}
 }
 
 // An entry that could make a client believe a false receipt could censor it.
-func TestReceiptNeedsFiveSignatures(t *testing.T) {
+func TestSavingNeedsFiveReceipts(t *testing.T) {
 	for _, signers := range [][]int{{1, 2, 3, 4}, {1, 2, 3, 4, 5}} {
-		s, r, signed := offered()
+		s, r, signed := receipted()
 		r.firstServer = s.servers.peers[0]
 		s.fromFirst(signed(signers...))
 		if r.hasReceipt != (len(signers) >= federation.Quorum) {
@@ -55,13 +52,13 @@ func TestReceiptNeedsFiveSignatures(t *testing.T) {
 }
 
 func TestNothingIsTakenOutOfTurn(t *testing.T) {
-	s, r, signed := offered()
+	s, r, signed := receipted()
 	s.fromFirst(signed(1, 2, 3, 4, 5))
 	if r.hasReceipt {
 		t.Error("a receipt was taken before any offer")
 	}
-	s.fromFirst(&wire.OfferReply{Round: r.round.number, Reply: wire.Admitted})
-	if slices.Contains(r.saysAdmitted[:], true) {
+	s.fromFirst(&wire.UploadReply{Round: r.round.number, Reply: wire.Undealt})
+	if r.count(unasked) < federation.Size {
 		t.Error("an answer was taken before any offer")
 	}
 	r.firstServer = s.servers.peers[0]
@@ -79,13 +76,12 @@ func TestNothingIsTakenOutOfTurn(t *testing.T) {
 }
 
 func TestAServerThatSendsNonsenseIsLeft(t *testing.T) {
-	_, r, _ := offered()
+	_, r, _ := receipted()
 	for name, m := range map[string]wire.Message{
 		"a round":   &wire.Update{Round: r.round.number, Brief: []byte("nonsense"), Detail: wire.Posts},
-		"a receipt": &wire.Receipt{Round: r.round.number, Bytes: []byte("nonsense")},
 		"a request": &wire.Follow{},
 	} {
-		s, r, _ := offered()
+		s, r, _ := receipted()
 		link := s.servers.entry
 		r.firstServer = link.peer
 		s.fromFirst(m)
@@ -107,16 +103,16 @@ func TestABriefAloneIsNotAwaitedWhenDigestsAre(t *testing.T) {
 func TestNoPartIsTakenInARoundBetweenErasOrOfAnOldOne(t *testing.T) {
 	s := start()
 	terms := s.schedule.round(s.schedule.next).terms
-	s.schedule.learnTerms(9, record.Terms{})
+	s.schedule.learnTerms(&record.Record{Number: 7})
 	if s.schedule.round(9) != nil {
 		t.Error("a round was started without terms")
 	}
 	s.schedule.fed = s.log.Federation.Replaced(1, 13).Federation
-	s.schedule.learnTerms(11, terms)
+	s.schedule.learnTerms(&record.Record{Number: 9, Next: terms})
 	if s.schedule.round(11) != nil {
 		t.Error("a round of the old era was started")
 	}
-	s.schedule.learnTerms(13, terms)
+	s.schedule.learnTerms(&record.Record{Number: 11, Next: terms})
 	if s.schedule.round(13) == nil {
 		t.Error("a round of the new era was not")
 	}
@@ -129,5 +125,51 @@ func TestAServerThatDoesNotKnowTheClientIsNotFollowed(t *testing.T) {
 	s.follower.follow(l)
 	if *s.follower.lastFollow.of(l) != nil {
 		t.Error("it was sent a Follow")
+	}
+}
+
+// Otherwise a number's new holder would find the old one's claims under it.
+func TestADealingServesOnlyItsNumber(t *testing.T) {
+	s := start()
+	s.dealer.onDealt(5, s.membership.number)
+	s.dealer.newest.stands = true
+	before := s.dealer.serves(6)
+	if s.membership.number++; !before || s.dealer.serves(6) {
+		t.Errorf("it serves the old number: %v, and the new: %v", before, s.dealer.serves(6))
+	}
+}
+
+// A reply that comes a round late must not end the wait for the next.
+func TestOnlyTheKeysThatAreWantedAreLookedAt(t *testing.T) {
+	s := start()
+	s.fromFirst(&wire.Keys{Round: 2})
+	s.dealer.keysHash[0]++
+	s.step(Event{})
+	if s.fromFirst(&wire.Keys{Round: 3}); !s.dealer.mayBringKeys(s.servers.entry) {
+		t.Error("the client no longer waits for its entry's keys")
+	}
+}
+
+// Otherwise any liar with a link could make the client fetch the digests.
+func TestOnlyTheReplyEndsAnInquiry(t *testing.T) {
+	s := start()
+	entry, other := s.servers.entry, s.servers.connect(s.servers.peers[1])
+	other.status = entry.status
+	m := s.publish(3 * period)
+	s.follower.inquiry = &inquiry{entry, m, must.Get(update.Verify(s.fed, m, nil)), s.clock.after(period)}
+	s.step(Event{Link: other, Message: &wire.Attendance{Round: m.Round}})
+	if s.fromFirst(&wire.Attendance{Round: m.Round - 1}); s.follower.inquiry == nil {
+		t.Error("the inquiry has ended")
+	}
+}
+
+func TestAServerThatAsksForABodyTooLateIsLeft(t *testing.T) {
+	s, up := built(time.Second)
+	up.submission.Body = []byte{1}
+	link := s.servers.entry
+	s.step(Event{})
+	s.advance(time.Second)
+	if s.fromFirst(&wire.UploadReply{Round: up.round.number, Reply: wire.Send}); link.isOpen() {
+		t.Error("the link is open, though its server expects a body")
 	}
 }

@@ -18,10 +18,11 @@ type schedule struct {
 	rounds [2]*pendingRound // each at its number modulo 2, or nil
 }
 
-// A pendingRound has a deadline and keys, but the client does not yet have its record.
+// A pendingRound has its terms, but the client does not yet have its record.
 type pendingRound struct {
 	number    uint64
-	terms     record.Terms
+	terms     record.Terms // without the sealing keys
+	keysHash  [32]byte
 	learnedAt time.Time     // when the terms arrived
 	uploadAt  time.Time     // by the federation's clock
 	grace     time.Duration // how long after the deadline the record is late
@@ -44,15 +45,23 @@ func (s *schedule) deadlineOf(r *pendingRound) time.Time { return s.clock.local(
 // cutOffOf returns a round's cut-off by this machine's clock.
 func (s *schedule) cutOffOf(r *pendingRound) time.Time { return s.clock.local(s.cutOff(r.terms)) }
 
-// learnTerms adds a round. Its upload time is drawn before anything is known of its post.
+// isReady reports whether a long round has begun, and the client has every record that all who take part in it must have.
+func (s *schedule) isReady(r *pendingRound) bool {
+	return !s.long || s.next+s.lag > r.number && s.hasBegun(r)
+}
+
+func (s *schedule) hasBegun(r *pendingRound) bool { return s.clock.due(s.deadlineOf(r).Add(-s.length)) }
+
+// learnTerms adds the round that a record announces. Its upload time is drawn before anything is known of its post.
 // If the terms come after that time, the client uploads as soon as it has built.
-func (s *schedule) learnTerms(number uint64, terms record.Terms) {
+func (s *schedule) learnTerms(announcing *record.Record) {
+	number, terms := announcing.Number+2, announcing.Next
 	if terms.None() || number < s.fed.LastSuccession().First {
 		s.rounds[number%2] = nil // the round's era is yet to open, or is over
 		return
 	}
 	r := &pendingRound{
-		number: number, terms: terms, learnedAt: s.clock.now,
+		number: number, terms: terms, keysHash: announcing.KeysHash(s.fed), learnedAt: s.clock.now,
 		uploadAt: s.cutOff(terms).Add(s.jitter.between(0, s.spread)),
 		grace:    s.jitter.between(s.period/2, s.period*3/4),
 	}

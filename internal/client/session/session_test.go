@@ -44,8 +44,10 @@ func (s *testSession) Unused() uint64              { return s.unused }
 func (s *testSession) Unsent() uint64              { return s.unused }
 func (s *testSession) Saved(uint64, uint32, []int) {}
 func (s *testSession) CopyFound()                  {}
-func (s *testSession) Settle(Result)               {}
-func (s *testSession) Build(round uint64, _ record.Terms, _ time.Time, _ uint32) (*submission.Submission, error) {
+
+func (s *testSession) Yield(submission.Admission, bool) {}
+func (s *testSession) Settle(Result)                    {}
+func (s *testSession) Build(round uint64, _ record.Terms, _ time.Time, _ uint32, _ *SealingKeys) (*submission.Submission, error) {
 	s.unused = round + 1
 	return nil, errors.New("not in this test")
 }
@@ -59,6 +61,7 @@ func start() *testSession {
 	s.sendFirstStatus()
 	s.fromFirst(s.publish(period))
 	s.fromFirst(s.publish(2 * period))
+	s.fromFirst(&wire.Keys{Round: 2, SealingKeys: s.log.Rounds[0].Next.SealingKeys})
 	return s
 }
 
@@ -215,39 +218,42 @@ func TestABackupCannotStayToOutrunHonestEntries(t *testing.T) {
 }
 
 // At a short period the end is always near, and a slow block must not hurry the crowd.
-// The third offer sets the time, and no later one puts it off. A client that began late does not ask.
+// A client that began late does not ask.
 func TestWhenAClientAsksTheRest(t *testing.T) {
-	for left, want := range map[time.Duration]time.Duration{period / 2: period / 10, period / 10: 0} {
-		s := start()
-		up := s.uploader.uploadTo(s.schedule.next)
-		up.round.terms.Deadline = s.time.Wall.Add(left)
-		up.submission = &submission.Submission{Header: submission.NewDraft(s.fed.ID(), s.schedule.next, 1).Header}
-		for i := range up.submission.Packets {
-			up.submission.Packets[i] = make([]byte, submission.PacketSize)
+	for left, want := range map[time.Duration]time.Duration{period / 2: period / 14, period / 10: 0} {
+		s, up := built(left)
+		deadline := s.schedule.deadlineOf(up.round)
+		var rest time.Duration
+		for s.step(Event{}); s.clock.now.Before(deadline) && rest == 0; s.advance(time.Millisecond) {
+			if asked := federation.Size - up.count(unasked); asked == federation.Size {
+				rest = deadline.Sub(s.clock.now)
+			} else if asked > MinAgreeing {
+				t.Fatalf("with %v left at first, it has asked %d servers", left, asked)
+			}
 		}
-		for i, p := range s.servers.peers[:4] {
-			if i == 3 {
-				s.clock.now, s.clock.wall = s.clock.now.Add(left*9/10), s.clock.wall.Add(left*9/10)
-			}
-			s.uploader.offer(up, p)
-			*up.usedTurn.of(p) = true
-			asks := i >= 2 && want > 0
-			if before := s.schedule.deadlineOf(up.round).Sub(up.askRestAt); up.askRestAt.IsZero() == asks || asks && before != want {
-				t.Errorf("with %v left, offer %d has it ask %v before the deadline", left, i+1, before)
-			}
+		if (rest - want).Abs() > time.Millisecond {
+			t.Errorf("with %v left at first, it asks the rest %v before the deadline", left, rest)
 		}
 	}
 }
 
-func TestOffersKeepTheirDistanceAtTheDeadline(t *testing.T) {
+// built returns a session that has just built a claim, with so much time left.
+func built(left time.Duration) (*testSession, *upload) {
+	s := start()
+	*s.timing = timingFor(&federation.Federation{Period: period, Tables: federation.Factored})
+	up, draft := s.uploader.uploadTo(s.schedule.next), submission.NewDraft(s.fed.ID(), s.schedule.next, 0)
+	s.unused, up.round.terms.Deadline = s.schedule.next+1, s.time.Wall.Add(left)
+	up.submission, up.startAt, up.span = draft.Seal(SealingKeys{}), s.clock.now, left
+	up.expected, up.dealing = up.submission.Expected, new(dealing)
+	return s, up
+}
+
+func TestTurnsKeepTheirDistanceAtTheDeadline(t *testing.T) {
 	for period, want := range map[time.Duration]time.Duration{5 * time.Second: 2 * time.Second, 70 * time.Second: 5 * time.Second} {
-		s := start()
-		*s.timing = timingFor(period, federation.Whole)
-		r := s.uploader.uploadTo(s.schedule.next)
-		r.round.terms.Deadline = s.time.Wall
-		_, turn := s.uploader.turn(r, s.servers.peers[0], 0)
-		if half := s.uploader.halfTimeLeft(r); half != want || turn != want {
-			t.Errorf("at a period of %v they are %v and %v apart, want %v", period, half, turn, want)
+		s, up := built(0)
+		*s.timing, up.turns[0].stage = timingFor(&federation.Federation{Period: period, Tables: federation.Whole}), sent
+		if busy, turn := s.uploader.courier.busyTime(&up.delivery), s.turnTime(0); busy != want || turn != want {
+			t.Errorf("at a period of %v they are %v and %v apart, want %v", period, busy, turn, want)
 		}
 	}
 }

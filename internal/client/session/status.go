@@ -16,11 +16,16 @@ type Status struct {
 	Round             uint64
 	Terms             record.Terms
 	UploadAt, CutOff  time.Time
+	RoundEnds         time.Time
 	ClockError        time.Duration
+	Visit             Visit
 
 	// These are not public. They are what [Queue.Build] will be given for the round of UploadAt.
 	BuildCutOff time.Time
 	BuildRound  uint64
+
+	Newest  *record.Brief         // of the latest record, or nil; not public either
+	Sampled [federation.Size]bool // nor are the servers that the last check for drift had a link to
 }
 
 // A reporter makes the session's Status from the other parts.
@@ -31,9 +36,11 @@ type reporter struct {
 	membership *membership
 	servers    *serverPool
 	entry      *entryChooser
+	clockSync  *clockSync
 	copies     *copyFinder
 	uploader   *uploader
 	follower   *follower
+	visitor    *visitor
 
 	enrolled bool // the client's number was confirmed at the start, or it has had a usable entry since
 
@@ -49,9 +56,11 @@ func (r *reporter) status() Status {
 	r.hadUsable = r.entry.hasUsable()
 	s := Status{
 		Enrolled: r.enrolled, Number: r.membership.number, Crowd: r.follower.crowd(), ClockError: r.clock.offset,
+		Newest: r.follower.last, Sampled: r.clockSync.sampled,
 	}
+	s.Visit, s.RoundEnds = r.visitor.stage()
 	s.Stalled, s.Problem = r.diagnose()
-	if entry := r.servers.entry; entry != nil && !entry.replyIsLate(r.clock) {
+	if entry := r.servers.entry; entry != nil && !entry.replyIsLate(r.clock) && !(s.Problem == ErrUnreachable && r.entryIsSilent()) {
 		s.Entry = entry.peer.server
 	}
 	// If both rounds are still open, the earlier one is shown.
@@ -65,6 +74,9 @@ func (r *reporter) status() Status {
 				s.UploadAt, s.BuildCutOff, s.BuildRound = round.uploadAt, r.schedule.cutOffOf(round), round.number
 			}
 		}
+	}
+	if r.visitor.isAway() {
+		s.BuildCutOff = time.Time{} // any post can still be cancelled
 	}
 	return s
 }
@@ -86,7 +98,7 @@ func (r *reporter) diagnose() (stalled bool, problem error) {
 	}
 	hasEntry := r.servers.entry != nil
 	_, needsOthers := r.copies.awaited()
-	if (!hasEntry || needsOthers || r.servers.entry.replyIsLate(r.clock)) && count[ErrUnreachable] >= federation.Quorum {
+	if (!hasEntry || needsOthers || r.entryIsSilent()) && count[ErrUnreachable] >= federation.Quorum {
 		return false, ErrUnreachable
 	}
 	problem = r.uploader.buildErr
@@ -106,4 +118,10 @@ func (r *reporter) diagnose() (stalled bool, problem error) {
 		stalled = stalled || r.clock.due(next.learnedAt.Add(2*r.period)) && r.clock.due(r.clock.resumedAt.Add(r.period))
 	}
 	return stalled, problem
+}
+
+// entryIsSilent reports whether the entry has long said nothing of an upload. By itself that may mean only a slow log.
+func (r *reporter) entryIsSilent() bool {
+	entry := r.servers.entry
+	return entry.replyIsLate(r.clock) || entry.owesReply && !entry.hasOffer && r.clock.due(entry.uploadedAt.Add(r.longTimeout))
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // A textFinder looks for the texts that a reading client's copy of a round lacked
-// (docs/protocol.md, "Withholding"). The round has been settled by then, so withholding delays
+// (docs/protocol/records.md, "Withholding"). The round has been settled by then, so withholding delays
 // nothing. Every reading client looks for every missing text, its own included.
 type textFinder struct {
 	*timing
@@ -93,7 +93,7 @@ func (t *textFinder) advance() {
 
 // sendRequests sends the requests that have waited for a link to be ready.
 func (t *textFinder) sendRequests(l *Link) {
-	if l.owesReply {
+	if l.hasOffer {
 		return // nothing may come between an offer and its body
 	}
 	requests := t.requests.of(l)

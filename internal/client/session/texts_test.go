@@ -97,7 +97,7 @@ func TestNoRequestForTextsComesBetweenAnOfferAndItsBody(t *testing.T) {
 	s := start()
 	n, _, _, _ := s.withheld()
 	l := s.servers.peers[1].link
-	l.owesReply = true
+	l.hasOffer = true
 	s.texts.sendRequests(l)
 	if len(n.asked) > 0 {
 		t.Error("it asked")

@@ -15,6 +15,8 @@ type Hooks struct {
 	// Conn wraps each new connection to a server. The key is the client's own.
 	// The wrapper's Send may block, and must not modify the message.
 	Conn func(server int, key ed25519.PrivateKey, c wire.Conn) wire.Conn
+	// Receipted is told of each round for which five right receipts come. It must not block.
+	Receipted func(round uint64)
 	// Wall replaces the machine's idea of the date and time.
 	Wall func() time.Time
 	// Seed fixes the client's upload times, back-off and order of servers, so that two

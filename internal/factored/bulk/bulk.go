@@ -23,6 +23,16 @@ func fit(ok bool) {
 	}
 }
 
+// Zeros returns n zeros to add to. It writes them, because a fresh page that is read first faults twice,
+// and the second fault interrupts every core (journal/bugs/bug-670-late-widening.md).
+func Zeros(n int) []byte {
+	b := make([]byte, n)
+	for i := 0; i < n; i += 4096 {
+		b[i] = 0
+	}
+	return b
+}
+
 // AddScaled adds c·src to dst. They have the same length.
 func AddScaled(dst, src []byte, c byte) {
 	fit(len(dst) == len(src))

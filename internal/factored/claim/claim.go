@@ -61,10 +61,13 @@ func Split(claim []byte) (selectors, masked []byte) {
 	return claim[:len(claim)-MaskedSize], claim[len(claim)-MaskedSize:]
 }
 
+// KeyLabel is the purpose for which a seed gives its [Key].
+const KeyLabel = "lanternwall/v1 factored claim\x00"
+
 // Key returns the key of the stream that a seed gives. It is bound to the header's federation,
 // round and client, so a copy of a submission is noise under any other name.
 func Key(h *submission.Header, pair submission.Pair, seed *submission.Seed) [32]byte {
-	return h.Derive("lanternwall/v1 factored claim\x00", pair, seed)
+	return h.Derive(KeyLabel, pair, seed)
 }
 
 // A Summands function adds to dst the start of a pair's summand of a client's secrets.

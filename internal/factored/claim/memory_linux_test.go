@@ -26,8 +26,8 @@ func TestTrapSeizedMemoryHasNoTag(t *testing.T) {
 	var keys [submission.Servers][]byte
 	if os.Getenv("LANTERNWALL_SUSPECT") != "" {
 		gob.NewDecoder(os.Stdin).Decode(&keys)
-		sender, post := submission.Sender{Key: ed25519.NewKeyFromSeed(make([]byte, 32))}, record.Pad(record.Post{Text: "a post"})
-		sub, _ := sender.Build(2, 3, Encoder{table.Standard}, keys, &post)
+		sender, post := submission.Sender{Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Life: submission.MaxLife}, record.Pad(record.Post{Text: "a post"})
+		sub, _ := sender.Deal(2, 3, Encoder{table.Standard}, keys, &post)
 		runtime.GC()
 		gob.NewEncoder(os.Stdout).Encode(sub)
 		io.Copy(io.Discard, os.Stdin)
@@ -56,10 +56,12 @@ func TestTrapSeizedMemoryHasNoTag(t *testing.T) {
 	d := &submission.Draft{Header: sub.Header}
 	key, _ := submission.ParseSealingSecret(secret)
 	for i, packet := range sub.Packets {
-		seeds, err := key.Unseal(sub.Header, i+1, packet)
+		roots, err := key.Unseal(sub.Dealing, i+1, packet)
 		if err != nil {
 			t.Fatal(err)
 		}
+		var seeds submission.Seeds
+		roots.Seeds(sub.Header, i+1, &seeds)
 		for k, pair := range submission.PairsOf(i + 1) {
 			d.Seeds[pair] = seeds[k]
 		}

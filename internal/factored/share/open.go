@@ -32,7 +32,7 @@ func (p *Shares) Senders(n int) (servers []int) {
 // At returns the values at server x of the polynomials of least degree through some servers'
 // lists, which have one length.
 func (p *Shares) At(through []int, x int) []byte {
-	values := make([]byte, len(p[through[0]-1]))
+	values := bulk.Zeros(len(p[through[0]-1]))
 	p.add(values, 0, through, Lagrange(through, x))
 	return values
 }
@@ -40,16 +40,17 @@ func (p *Shares) At(through []int, x int) []byte {
 // Fits reports whether the list of each of servers lies on the polynomials that the lists of the
 // servers in through determine. All the lists have one length.
 func (p *Shares) Fits(servers, through []int) bool {
-	block := make([]byte, 16<<10) // few enough bytes to stay in cache
-	for _, server := range servers {
-		factors, list := Lagrange(through, server), p[server-1]
-		for from := 0; from < len(list); from += len(block) {
-			want := block[:min(len(block), len(list)-from)]
-			clear(want)
-			p.add(want, from, through, factors)
-			if !bytes.Equal(want, list[from:from+len(want)]) {
-				return false
-			}
+	return !slices.ContainsFunc(servers, func(server int) bool { return !p.fits(server, p[server-1], through) })
+}
+
+func (p *Shares) fits(server int, list []byte, through []int) bool {
+	factors, block := Lagrange(through, server), make([]byte, min(len(list), 16<<10)) // few enough bytes to stay in cache
+	for from := 0; from < len(list); from += len(block) {
+		want := block[:min(len(block), len(list)-from)]
+		clear(want)
+		p.add(want, from, through, factors)
+		if !bytes.Equal(want, list[from:from+len(want)]) {
+			return false
 		}
 	}
 	return true
@@ -89,7 +90,7 @@ func Open(p Shares, n int) (*Opened, bool) {
 
 // Agrees reports whether list is exactly what that server should have sent.
 func (o *Opened) Agrees(server int, list []byte) bool {
-	return bytes.Equal(list, o.points.At(o.three, server))
+	return len(list) == len(o.Secrets) && o.points.fits(server, list, o.three)
 }
 
 // Choose yields every list of n of some servers.

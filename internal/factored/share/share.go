@@ -39,9 +39,7 @@ type Keys [len(submission.Seeds{})][32]byte
 
 // KeysOf returns the keys of the seeds that a server holds.
 func KeysOf(held submission.Held, server int) (keys Keys) {
-	for i, pair := range pairsOf[server-1] {
-		keys[i] = claim.Key(held.Header, pair, &held.Seeds[i])
-	}
+	held.Derive(claim.KeyLabel, server, (*[len(keys)][32]byte)(&keys))
 	return keys
 }
 

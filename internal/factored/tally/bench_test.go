@@ -52,7 +52,7 @@ func BenchmarkServer(b *testing.B) {
 	step("open", func() { share.Open(same(claims), len(claims)) })
 	step("sheet", func() { c.Sheet().ProductShare() })
 	step("sheet-check", check(c.Sheet()))
-	for _, g := range []int{2, 32, 64} {
+	for _, g := range []int{2, 4, 8, 32, 64, 256, 512} {
 		step := func(name string, do func()) { step(fmt.Sprintf("G=%d/%s", g, name), do) }
 		wide := c.WidenTo(g)
 		slice := wide.Slice(0)
@@ -65,6 +65,10 @@ func BenchmarkServer(b *testing.B) {
 		step("once-accept", func() { shares := same(wide.sum()); reveal.Unanimous(&shares, len(wide.sum())) })
 		step("once-hash", func() { slice.Hash(1, wide.sum()) })
 		step("slice-check", check(slice))
+		lied, sketch := same(public), gf.Append(nil, slice.Check(FirstCheck, Coin{}).Map().Sketch(public))
+		lied[4] = make([]byte, len(public))
+		step("checked-accept", func() { slice.Check(FirstCheck, Coin{}).Accept(&lied, sketch) })
+		step("liars", func() { reveal.Liars(&lied, public) })
 		step("sheets-check", check(wide.Sheets(func(int) ([]byte, error) { return public, nil })))
 	}
 }

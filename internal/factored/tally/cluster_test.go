@@ -95,7 +95,7 @@ func (w *testCluster) crowd(clients, posts int) (texts []string) {
 func (w *testCluster) round(server int) *Round {
 	r := &Round{Federation: [32]byte{1}, Number: 2, Server: server, Shape: w.shape}
 	for _, m := range w.clients {
-		r.Clients.Append(m.draft.Header.Claim, share.KeysOf(m.draft.Held(server), server))
+		r.Clients = append(r.Clients, &Client{m.draft.Header.Claim, share.KeysOf(m.draft.Held(server), server)})
 	}
 	for _, m := range w.contributions {
 		r.Contributions = append(r.Contributions, share.KeysOf(m.draft.Held(server), server))

@@ -39,10 +39,9 @@ func (e *expander) erase() { e.secrets.Clear(); e.selectors.Clear(); *e = expand
 // load expands the first n bytes of a client's secrets.
 func (e *expander) load(client, n int) {
 	r, p := e.round, e.secrets.Cut(0, n)
-	public := itemAt(r.Clients.Claims, client, claim.Size(r.Shape))
 	p.Clear()
-	copy(p[0], public)
-	r.addStreams(p, &r.Clients.Keys[client], e.weights)
+	copy(p[0], r.Clients[client].Claim)
+	r.addStreams(p, &r.Clients[client].Keys, e.weights)
 }
 
 // shares returns the share of n bytes of the loaded secrets.

@@ -226,7 +226,7 @@ func TestTrapEveryStreamIsFreshAndDependsOnEachContribution(t *testing.T) {
 		}
 		watching, streamed := true, 0
 		r.streams = func(p share.Planes, keys *share.Keys, _ *share.Weights) {
-			if !watching || slices.Contains(r.Clients.Keys, *keys) {
+			if !watching || slices.ContainsFunc(r.Clients, func(c *Client) bool { return c.Keys == *keys }) {
 				return
 			}
 			streamed += len(p[0])

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"sync"
 
@@ -107,21 +108,28 @@ var zeroG, zeroH = term{labelZeroG, 1}, term{labelZeroH, 2}
 
 // add adds some terms to dst, which is cut into equal pieces.
 func (n name) add(dst []byte, pieces, check int, terms ...term) {
+	size := len(dst) / pieces
+	n.draw(pieces, size, check, terms, func(i int, piece []byte) { subtle.XORBytes(dst[i*size:], dst[i*size:], piece) })
+}
+
+// draw calls use, on all cores, with each piece of the sum of some terms.
+func (n name) draw(pieces, size, check int, terms []term, use func(i int, piece []byte)) {
 	keys, weights := make([][]share.Keys, len(terms)), make([]*share.Weights, len(terms))
 	for i, t := range terms {
 		keys[i], weights[i] = n.keys(t.label, check, pieces), share.WeightsOf(n.round.Server, t.n)
 		defer clear(keys[i])
 	}
 	parallel(pieces, 8, func(mine ranges) {
-		size := len(dst) / pieces
-		planes := share.NewPlanes(size)
+		planes, sum := share.NewPlanes(size), make([]byte, size)
 		for from, to := range mine {
 			for piece := from; piece < to; piece++ {
 				for i := range terms {
 					n.round.addStreams(planes, &keys[i][piece], weights[i])
 				}
-				planes.AddBytes(itemAt(dst, piece, size))
+				planes.AddBytes(sum)
+				use(piece, sum)
 				planes.Clear()
+				clear(sum)
 			}
 		}
 	})

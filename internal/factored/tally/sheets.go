@@ -32,10 +32,10 @@ func (c *Crowd) Sheet() Reveal {
 	load := func(f *factors, i int) { f.first(c.participants[i]) }
 	s.runs = func(do func(int, int, loader)) error { do(0, c.Len(), load); return nil }
 	s.productShare = func() []byte {
-		sum := make([]byte, s.Size())
+		sum := bulk.Zeros(s.Size())
 		var mu sync.Mutex
 		parallel(c.Len(), batch, func(mine ranges) {
-			part, m := make([]byte, len(sum)), r.newMultiplier(1, c.Len())
+			part, m := bulk.Zeros(len(sum)), r.newMultiplier(1, c.Len())
 			defer m.erase()
 			for from, to := range mine {
 				m.fill(from, to, load)

@@ -38,19 +38,11 @@ const CoinSize = 32
 // A Coin is bytes that nobody knows until the servers open them.
 type Coin [CoinSize]byte
 
-// Clients are all that a server needs of some submissions.
-type Clients struct {
-	Claims []byte // one after another
-	Keys   []share.Keys
+// A Client is all that a server needs of a submission.
+type Client struct {
+	Claim []byte
+	Keys  share.Keys
 }
-
-// Append adds a client.
-func (c *Clients) Append(claim []byte, keys share.Keys) {
-	c.Claims, c.Keys = append(c.Claims, claim...), append(c.Keys, keys)
-}
-
-// Len returns the number of clients.
-func (c *Clients) Len() int { return len(c.Keys) }
 
 // A Round is a closed round, as one server sees it. Its methods change nothing.
 type Round struct {
@@ -58,7 +50,7 @@ type Round struct {
 	Number        uint64
 	Server        int
 	Shape         *table.Shape
-	Clients       Clients      // in the order of admission
+	Clients       []*Client    // in the order of admission
 	Contributions []share.Keys // likewise; they give the coins, masks and zero shares
 
 	// streams, if it is set, stands in for [share.Planes.AddStreams]. The argument for privacy takes
@@ -98,13 +90,13 @@ type Audit struct {
 
 // Audit returns the audit that an opened coin gives.
 func (r *Round) Audit(coin Coin) *Audit {
-	return &Audit{r, audit.NewChallenge(r.hash(labelAudit, coin[:]), r.Shape, r.Clients.Len())}
+	return &Audit{r, audit.NewChallenge(r.hash(labelAudit, coin[:]), r.Shape, len(r.Clients))}
 }
 
 // Claims returns the shares of all clients' claims, and a function that turns the
 // opened claims into the shares of their tests. That function works once.
 func (a *Audit) Claims() (claims []byte, tests func(opened []byte) []byte) {
-	r, n := a.round, a.round.Clients.Len()
+	r, n := a.round, len(a.round.Clients)
 	claims, pending := make([]byte, n*audit.ClaimsSize), make([]audit.Pending, n)
 	parallel(n, batch, func(mine ranges) {
 		e, selectors := r.newExpander(), make([]byte, 8*r.Shape.SelectorsSize())

@@ -33,7 +33,7 @@ func (c *Crowd) Widen(sheet []byte) *Widening { return c.WidenTo(c.round.Shape.S
 func (c *Crowd) WidenTo(g int) *Widening {
 	s := c.round.Shape
 	w := &Widening{crowd: c, g: g, locks: make([]sync.Mutex, g), added: make([]sync.Once, (c.Len()+s.Slice-1)/s.Slice)}
-	w.sum = sync.OnceValue(func() []byte { return make([]byte, s.SheetsSize(g)) })
+	w.sum = sync.OnceValue(func() []byte { return bulk.Zeros(s.SheetsSize(g)) })
 	w.finished = sync.OnceValue(func() []byte { w.name(w.Slices()).addZeroShare(w.sum()); return w.sum() })
 	return w
 }
@@ -174,7 +174,7 @@ func fold(chooser []byte, n int) []byte {
 }
 
 func (s *slice) ProductShare() []byte {
-	productShare, size := make([]byte, s.Size()), s.round.Shape.WideSize(s.g)
+	productShare, size := bulk.Zeros(s.Size()), s.round.Shape.WideSize(s.g)
 	s.add(productShare, len(s.participants), 0, mask, zeroG, zeroH)
 	s.each(func(i int, _ *expander, products [2]product) {
 		b := itemAt(productShare, i, size)
@@ -223,8 +223,12 @@ func (c *sliceCheck) Blinded() ([]byte, error) {
 }
 
 func (c *sliceCheck) SketchShare(opened []byte) []byte {
-	masks := make([]byte, c.slice.Size())
+	m := c.sketcher
+	masks, sketch := make([]gf.Element, len(m.Gamma)), c.sum(opened, m.Gamma)
 	defer clear(masks)
-	c.slice.add(masks, len(c.participants), 0, mask)
-	return gf.Append(nil, c.sum(opened, c.sketcher.Gamma)^c.sketcher.Sketch(masks))
+	c.slice.draw(len(masks), m.Cells, 0, []term{mask}, func(i int, piece []byte) { masks[i] = bulk.Dot(m.R, piece) })
+	for i, rho := range m.Gamma {
+		sketch ^= rho.Mul(masks[i])
+	}
+	return gf.Append(nil, sketch)
 }

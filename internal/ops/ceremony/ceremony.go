@@ -10,7 +10,7 @@
 //	participant.go  what each of the seven does, the opener too
 //	network.go      how the six reach the opener
 //
-// See docs/protocol.md, "The ceremony".
+// See docs/implementation/ceremony.md, "The ceremony".
 package ceremony
 
 import (

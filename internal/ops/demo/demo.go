@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/ui/browser"
 	"github.com/lanternwall/lanternwall/internal/ui/page"
 )
 
@@ -44,11 +45,16 @@ const (
 // Small tables keep a round cheap enough for two cores.
 const capacity, minCrowd = 20, 3
 
+// firstAtDoor is the lowest serial in the door's stock. The demo's own clients have those below.
+const firstAtDoor = 2001
+
 // demoURLs is the content of demo.json.
 type demoURLs struct {
 	Bulletin string `json:"bulletin"`
 	Client   string `json:"client"`
 	Metrics  string `json:"metrics"`
+	Desk     string `json:"desk"` // its sign-in address
+	Door     string `json:"door"`
 
 	// Invitation is a link that runs a client in the browser that opens it.
 	Invitation string `json:"invitation,omitempty"`
@@ -142,7 +148,7 @@ func prepareDir(dir string) (unlock func(), err error) {
 // start returns once everything works. Only then do federation.toml and
 // demo.json appear, so a script can wait for either.
 func (d *demo) start(ctx context.Context) error {
-	hosted, err := d.hostBrowserClient(ctx)
+	doorURL, err := d.startDoor(ctx)
 	if err != nil {
 		return err
 	}
@@ -158,10 +164,14 @@ func (d *demo) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a := demoURLs{Bulletin: d.net.Federation.Server(1).URL + "/", Client: pageURL,
+	deskURL, err := d.startDesk(ctx)
+	if err != nil {
+		return err
+	}
+	a := demoURLs{Bulletin: d.net.Federation.Server(1).URL + "/", Client: pageURL, Desk: deskURL, Door: doorURL,
 		Metrics: "http://" + d.net.Addresses.Local(1, localnet.Private) + "/metrics"}
-	if hosted != "" {
-		a.Invitation = d.net.Invite(uint32(d.Crowd + 2)).Link(hosted)
+	if browser.CanLoad(ctx) == nil {
+		a.Invitation = d.net.Invite(uint32(d.Crowd + 2)).Link(doorURL)
 	}
 	b, err := json.MarshalIndent(a, "", "  ")
 	if err == nil {

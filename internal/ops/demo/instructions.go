@@ -5,19 +5,23 @@ import (
 	"path/filepath"
 
 	"github.com/lanternwall/lanternwall/internal/sys/shell"
+	"github.com/lanternwall/lanternwall/internal/ui/browser"
 )
 
 func (d *demo) printInstructions(a demoURLs) {
-	inBrowser := "Or join from a link, as a source with only a phone would. It works once, and may take a\n" +
-		"minute to load the first time, while the demo builds the client for browsers:\n\n  " + a.Invitation
+	inBrowser := "Or join from a personal link, which works once:\n\n  " + a.Invitation
 	if a.Invitation == "" {
-		inBrowser = "To try the client in a browser too, run the demo in a copy of the repository, with Go installed."
+		inBrowser = "This program lacks the door's page. Use a release, or run the demo in a copy of the repository, with Go."
+	} else if !browser.Packaged() {
+		inBrowser = "The door's page may take a minute to load the first time, while the demo builds it.\n" + inBrowser
 	}
 	fmt.Fprintf(d.Out, `
 Lanternwall is running, with a round every %v.
 
   Post from your client's page   %s
   Read the bulletin              %s
+  Join at a newsroom's door      %[13]s
+  Search at a newsroom's desk    %[14]s
 
 %[12]s
 
@@ -40,5 +44,5 @@ All the keys are on this machine, so nothing here is anonymous. Press Ctrl-C to 
 `, d.Period, a.Client, a.Bulletin, d.Command,
 		shell.Quote(filepath.Join(d.Dir, clientDir)), shell.Quote(filepath.Join(d.Dir, federationFile)),
 		shell.Quote(d.net.Home(1)),
-		d.net.Server(6).PID(), d.net.Server(7).PID(), d.net.Server(5).PID(), shell.Quote(d.net.Home(5)), inBrowser)
+		d.net.Server(6).PID(), d.net.Server(7).PID(), d.net.Server(5).PID(), shell.Quote(d.net.Home(5)), inBrowser, a.Door, a.Desk)
 }

@@ -19,6 +19,7 @@ import (
 type Plan struct {
 	// Rules gives the name, period, capacities and crowd. Zeros get defaults.
 	Rules     federation.Federation
+	Quota     int // of the one newsroom; zero gets a default
 	Addresses Addresses
 	// Adjust, if set, may change a server's settings before they are written.
 	Adjust func(n int, settings *homedir.Settings)
@@ -39,7 +40,7 @@ type Net struct {
 func Create(dir string, p Plan) (*Net, error) {
 	r, a := p.Rules, p.Addresses
 	options := federationtest.Options{Name: r.Name, Period: r.Period, Tables: r.Tables, Capacity: r.Capacity,
-		QuietCapacity: r.QuietCapacity, Ceiling: r.Ceiling, MinCrowd: r.MinCrowd, Absence: r.Absence}
+		QuietCapacity: r.QuietCapacity, Ceiling: r.Ceiling, MinCrowd: r.MinCrowd, Absence: r.Absence, Quota: p.Quota}
 	for n := 1; n <= federation.Size; n++ {
 		options.Addresses[n-1] = federationtest.Addresses{
 			Client: a.Of(n, Clients), Peer: a.Of(n, Peers), Order: a.Of(n, Peers), URL: "http://" + a.Of(n, Web),

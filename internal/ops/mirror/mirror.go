@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"path/filepath"
 	"time"
 
@@ -27,8 +28,9 @@ import (
 
 // A Mirror is an open copy.
 type Mirror struct {
-	// Site may be set before Run.
+	// These may be set before Run.
 	Site web.Options
+	Wrap func(site http.Handler) http.Handler // gives what is served in the site's place
 
 	archive        *archive.Archive
 	federationPath string // of the mirror's copy of the federation's file
@@ -85,6 +87,9 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 	return m, nil
 }
 
+// Archive returns the copy, for reading.
+func (m *Mirror) Archive() *archive.Archive { return m.archive }
+
 // Close releases the folder.
 func (m *Mirror) Close() error {
 	defer m.unlock()
@@ -100,11 +105,12 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 	connlimit.LimitUnsent(listener)
 	site := m.Site
 	site.Confirm = m.confirm
+	handler := web.Handler(reader.Federation, m.archive, site)
+	if m.Wrap != nil {
+		handler = m.Wrap(handler)
+	}
 	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		web.Serve(running, listener, web.Handler(reader.Federation, m.archive, site))
-		return nil
-	})
+	group.Go(func() error { web.Serve(running, listener, handler); return nil })
 	group.Go(func() error { connlimit.TuneGC(running, 100); return nil })
 	group.Go(func() error { return m.copyRounds(running, reader, log) })
 	group.Go(func() error { m.reportProgress(running, reader, log); return nil })

@@ -293,6 +293,8 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 		sanitize.Text(f.Name), f.Period, f.MinCrowd)
 	if federation.CheckPeriod(f.Period, f.Servers[:]...) != nil {
 		fmt.Fprintf(w, "%s\n", shortPeriodAdvice)
+	} else if f.Tables != federation.Whole {
+		fmt.Fprintf(w, "%s\n", periodAdvice(f))
 	}
 	fmt.Fprintf(w, "A member that is away for %v expires, and rejoins by itself.\n", f.MaxAbsence())
 	if f.Tables == federation.Whole {

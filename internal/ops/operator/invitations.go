@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -48,13 +47,14 @@ type NewsroomClient struct {
 	fed         *federation.Federation
 	key         ed25519.PrivateKey
 	lastPrinted int // the last serial printed, as far as the folder knows
+	stocks      []ledger.SerialRange
 }
 
 // OpenNewsroomClient reads the newsroom's folder. It connects to nothing.
 func OpenNewsroomClient(home string, f *federation.Federation) (*NewsroomClient, error) {
 	key, err := readNewsroomKey(home)
 	next, _ := homedir.ReadFile(filepath.Join(home, serialFile), parseSerial, "") // without it, none counts as printed
-	return &NewsroomClient{f, key, max(next-1, 0)}, err
+	return &NewsroomClient{f, key, max(next-1, 0), readStocks(home)}, err
 }
 
 // requestAll runs exchange with each server. It returns the results of the exchanges that
@@ -80,9 +80,9 @@ func requestAllOnce[T any](
 	var requests sync.WaitGroup
 	var otherVersions atomic.Int32
 	failures := map[error]int{}
-	for _, card := range c.fed.Servers {
+	for i, card := range c.fed.Servers {
 		requests.Go(func() {
-			conn, err := wire.Dial(ctx, new(net.Dialer).DialContext, card.ClientAddress, c.key, card.Identity)
+			conn, err := wire.ClientPortOf(c.fed, i+1).Dial(ctx, nil, card.ClientAddress, c.key)
 			if errors.Is(err, wire.ErrOtherVersion) {
 				otherVersions.Add(1)
 			}
@@ -236,10 +236,13 @@ func (c *NewsroomClient) print(out io.Writer, first int, f *wire.InvitationState
 		ledger.SerialRange
 		state string
 	}
+	const inStock = "for a door"
 	var runs []run
 	for i, invitationState := range f.States {
 		serial, state := first+i, invitationState.String()
 		switch {
+		case serial <= f.Quota && slices.ContainsFunc(c.stocks, func(s ledger.SerialRange) bool { return s.First <= serial && serial <= s.Last }):
+			state = inStock
 		case invitationState != federation.InvitationUnused:
 		case serial > c.lastPrinted:
 			state = "not printed"
@@ -253,6 +256,9 @@ func (c *NewsroomClient) print(out io.Writer, first int, f *wire.InvitationState
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	printTable(w, "INVITATIONS\tSTATE", runs, func(r run) string {
+		if r.state == inStock {
+			r.state += ": " + describeStock(f.States[r.First-first:r.Last-first+1])
+		}
 		if r.First == r.Last {
 			return fmt.Sprintf("%d\t%s", r.First, r.state)
 		}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
@@ -64,9 +65,22 @@ func Invite(home string, f *federation.Federation, from, count int) ([]*federati
 	if err != nil {
 		return nil, err
 	}
+	serials, err := reserveSerials(home, from, count, func(ledger.SerialRange) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	invitations := make([]*federation.Invitation, count)
+	for i := range invitations {
+		invitations[i] = federation.Invite(f, key, uint32(serials.First+i))
+	}
+	return invitations, nil
+}
+
+// reserveSerials picks serials as [Invite] says, and marks them as used unless prepare fails.
+func reserveSerials(home string, from, count int, prepare func(ledger.SerialRange) error) (serials ledger.SerialRange, err error) {
 	unlock, err := durable.Lock(home)
 	if err != nil {
-		return nil, fmt.Errorf("cannot lock %s (%w): wait for any other invite to finish, and try again", home, err)
+		return serials, fmt.Errorf("cannot lock %s (%w): wait for any other invite to finish, and try again", home, err)
 	}
 	defer unlock()
 
@@ -74,22 +88,22 @@ func Invite(home string, f *federation.Federation, from, count int) ([]*federati
 		"say where to go on with --from, above every serial ever printed")
 	switch {
 	case from == 0 && err != nil:
-		return nil, err
+		return serials, err
 	case from == 0:
 		from = next
 	case from < max(next, 1):
-		return nil, fmt.Errorf("serial %d may have been printed already: give --from %d or more", from, max(next, 1))
+		return serials, fmt.Errorf("serial %d may have been printed already: give --from %d or more", from, max(next, 1))
 	}
 	if count < 1 || count > federation.MaxQuota-from+1 {
-		return nil, fmt.Errorf("give a --count of 1 or more that does not go past serial %d", federation.MaxQuota)
+		return serials, fmt.Errorf("give a --count of 1 or more that does not go past serial %d", federation.MaxQuota)
+	}
+	serials = ledger.SerialRange{First: from, Last: from + count - 1}
+	if err := prepare(serials); err != nil {
+		return serials, err
 	}
 	if err := writeSerial(home, from+count); err != nil {
-		return nil, fmt.Errorf("cannot record the serials (%w), so none was printed: check the disk and its permissions",
+		return serials, fmt.Errorf("cannot record the serials (%w), so none was printed: check the disk and its permissions",
 			err)
 	}
-	invitations := make([]*federation.Invitation, count)
-	for i := range invitations {
-		invitations[i] = federation.Invite(f, key, uint32(from+i))
-	}
-	return invitations, nil
+	return serials, nil
 }

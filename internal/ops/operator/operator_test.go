@@ -227,7 +227,7 @@ func TestAMoveOutranksThoseThatABackupForgot(t *testing.T) {
 }
 
 func TestFoundersAreToldOfQuotasThatThereIsNoRoomFor(t *testing.T) {
-	for quota, want := range map[int]bool{499_999: false, 500_000: true} {
+	for quota, want := range map[int]bool{9_999_999: false, 10_000_000: true} {
 		f := federationtest.New(federationtest.Options{Tables: federation.Factored}).Federation
 		f.Newsrooms = []federation.Newsroom{{Name: "Gazette", Quota: quota}, {Name: "Herald", Quota: 1}}
 		var out strings.Builder

@@ -67,6 +67,7 @@ func Assess(s *health.Status) Report {
 	if s.PeriodTooShort {
 		r.advise("%s", shortPeriodAdvice)
 	}
+	r.assessFronts()
 	r.assessPeers()
 	r.assessTexts()
 	r.assessChanges()
@@ -167,6 +168,8 @@ func (r *Report) assessPeers() {
 			r.advise("Server %d (%s) cannot be reached. Tell its operator.", p.Server, p.Name)
 		case p.Deaf:
 			r.advise("Server %d (%s) runs, but does not answer at its address. It counts as faulty. Tell its operator.", p.Server, p.Name)
+		case p.ClientPortShut:
+			r.advise("Server %d (%s) runs, but its port for clients cannot be reached from here. Unless your own firewall is the cause, it counts as faulty. Tell its operator.", p.Server, p.Name)
 		case r.lags(p):
 			r.advise("Server %d (%s) is behind. If it has not caught up in a few minutes, tell its operator.",
 				p.Server, p.Name)
@@ -213,6 +216,8 @@ func (r *Report) peerCondition(p health.PeerStatus) string {
 		words = append(words, "unreachable")
 	} else if p.Deaf {
 		words = append(words, "takes no calls")
+	} else if p.ClientPortShut {
+		words = append(words, "takes no clients")
 	} else if r.lags(p) {
 		words = append(words, "behind")
 	}
@@ -247,6 +252,7 @@ func (r *Report) Print(out io.Writer) error {
 		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s",
 			p.Server, p.Name, p.Height, p.Published, r.peerCondition(p), printableVersion(p.Build))
 	})
+	printFronts(w, r.Fronts)
 	printTable(w, "NEWSROOM\tUSED\tQUOTA\tSTANDING\tKEY\tCANCELLED", r.Newsrooms, func(n health.Newsroom) string {
 		standing := "active"
 		if n.Suspended {

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/roots/rootstest"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
@@ -31,6 +33,7 @@ const Round = 2
 // A Host is a fake log, peers, disk and monitor, around a real ledger. The test speaks for the log,
 // the six peers and the clients, so it can say exactly one wrong thing.
 type Host struct {
+	rootstest.Disk
 	T   *testing.T
 	Fed *federationtest.Federation
 	// Feeds has what each peer says about the round, by server number. Nil ends the connection.
@@ -41,11 +44,6 @@ type Host struct {
 	DiskFull atomic.Bool
 	// OtherWriteFails is what Failing returns.
 	OtherWriteFails atomic.Bool
-	// Lossy is to how many peers pushes are said to have been lost, from server 7 down.
-	Lossy          atomic.Int32
-	UnconfirmedFor atomic.Int64 // the age of the oldest push that the peers have yet to deal with
-	// Waiting is what Queued returns.
-	Waiting atomic.Int32
 
 	Mu      sync.Mutex // guards the fields below
 	Ledger  *ledger.Ledger
@@ -56,8 +54,6 @@ type Host struct {
 	// What the server has done.
 	Submitted     []ledger.Statement
 	HungUp        []int // the peers whose feeds it has left
-	Pushes        int
-	PushedTo      []int // the peers that a push sent something to
 	Rejected      int
 	Repaired      int
 	SawCorruption bool
@@ -126,11 +122,42 @@ type SendFunc func(wire.Message)
 func (f SendFunc) Send(m wire.Message) error { f(m); return nil }
 func (f SendFunc) Close() error              { return nil }
 
+// A Conn is a client's connection. The client says what is in Says, and then hangs up.
+type Conn struct {
+	Says []wire.Message
+
+	mu    sync.Mutex
+	heard []wire.Message
+}
+
+// Heard returns what the client has been sent.
+func (c *Conn) Heard() []wire.Message {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.heard)
+}
+
+func (c *Conn) Send(m wire.Message) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.heard = append(c.heard, m)
+	return nil
+}
+
+func (c *Conn) Receive(int) (m wire.Message, err error) {
+	if len(c.Says) == 0 {
+		return nil, io.EOF
+	}
+	m, c.Says = c.Says[0], c.Says[1:]
+	return m, nil
+}
+
+func (*Conn) SetReadDeadline(time.Time) error { return nil }
+
 // The log.
 
 func (h *Host) View(f func(*ledger.Ledger)) { h.Do(func() { f(h.Ledger) }) }
 func (h *Host) CaughtUp() bool              { return true }
-func (h *Host) Queued() int                 { return int(h.Waiting.Load()) }
 
 func (h *Host) Submit(statement []byte) {
 	signed := must.Get(ledger.Parse(h.Fed.Federation, statement))
@@ -138,17 +165,6 @@ func (h *Host) Submit(statement []byte) {
 }
 
 // The peers.
-
-func (h *Host) LostTo(time.Duration) []int  { return []int{7, 6, 5}[:h.Lossy.Load()] }
-func (h *Host) Unconfirmed() time.Duration  { return time.Duration(h.UnconfirmedFor.Load()) }
-func (h *Host) Backlog() time.Duration      { return 0 }
-func (h *Host) RoundTrip(int) time.Duration { return 0 }
-
-func (h *Host) Push(to int, send func(wire.Sender) error) bool {
-	h.Do(func() { h.Pushes++ })
-	go send(SendFunc(func(wire.Message) { h.Do(func() { h.PushedTo = append(h.PushedTo, to) }) }))
-	return true
-}
 
 // Truncated stands for a message that breaks off, in a feed or a reply.
 var Truncated = &wire.Data{Bytes: []byte("truncated")}
@@ -158,6 +174,9 @@ func (h *Host) Call(ctx context.Context, to int, request wire.Message, _ int, ha
 		if m == Truncated {
 			_, err := wire.Read(strings.NewReader("\x05\x00"), wire.MaxControlMessage)
 			return err
+		}
+		if _, done := m.(*wire.Done); done { // so a peer can reply with nothing
+			return nil
 		}
 		return handle(m)
 	}
@@ -206,7 +225,7 @@ func (h *Host) Load(_ context.Context, n uint64, file string, size int) (records
 	if n == Round {
 		h.Do(func() { records = slices.Clone(h.Records[file]) })
 	}
-	return slices.DeleteFunc(records, func(b []byte) bool { return len(b) != size }), nil
+	return slices.DeleteFunc(records, func(b []byte) bool { return size != 0 && len(b) != size }), nil
 }
 
 func (h *Host) Append(ctx context.Context, n uint64, file string, records ...[]byte) error {

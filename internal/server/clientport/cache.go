@@ -10,9 +10,6 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// recentRounds is how many of the newest rounds are kept ready to send.
-const recentRounds = 4
-
 // A roundCache prepares published rounds for sending, and keeps the recent ones.
 type roundCache struct {
 	fed     *federation.Federation
@@ -23,7 +20,7 @@ type roundCache struct {
 	preparingOld sync.Mutex
 
 	mu     sync.Mutex
-	recent [recentRounds]*cacheEntry // round n is at n%recentRounds
+	recent [update.RecentRounds]*cacheEntry // round n is at n%update.RecentRounds
 }
 
 type cacheEntry struct {
@@ -33,12 +30,12 @@ type cacheEntry struct {
 	failed   atomic.Bool
 }
 
-func (c *roundCache) isRecent(n uint64) bool { return n+recentRounds >= c.archive.NextRound() }
+func (c *roundCache) isRecent(n uint64) bool { return update.IsRecent(n, c.archive.NextRound()) }
 
 // get returns a published round, ready to send.
 func (c *roundCache) get(ctx context.Context, n uint64) (*update.Source, error) {
 	c.mu.Lock()
-	entry, recent := c.recent[n%recentRounds], c.isRecent(n)
+	entry, recent := c.recent[n%update.RecentRounds], c.isRecent(n)
 	revision := c.archive.Revision()
 	if entry != nil && (entry.revision != revision || entry.failed.Load()) {
 		entry = nil // a post may have been withheld since, or the disk may have recovered
@@ -46,7 +43,7 @@ func (c *roundCache) get(ctx context.Context, n uint64) (*update.Source, error) 
 	if recent && (entry == nil || entry.round != n) {
 		entry = &cacheEntry{round: n, revision: revision}
 		entry.source = sync.OnceValues(func() (*update.Source, error) { return c.prepare(n, true) })
-		c.recent[n%recentRounds] = entry
+		c.recent[n%update.RecentRounds] = entry
 	}
 	c.mu.Unlock()
 	if entry != nil && entry.round == n {
@@ -57,7 +54,7 @@ func (c *roundCache) get(ctx context.Context, n uint64) (*update.Source, error) 
 	c.preparingOld.Lock()
 	defer c.preparingOld.Unlock()
 	if ctx.Err() != nil {
-		return nil, ctx.Err() // the client has gone while it waited
+		return nil, ctx.Err() // the front has gone while it waited
 	}
 	return c.prepare(n, false)
 }

@@ -19,11 +19,13 @@ func (a *flakyArchive) Bytes(n uint64) ([]byte, error) {
 }
 
 func TestAFailedReadOfARecentRoundIsNotKept(t *testing.T) {
-	cache := &senderWithOldRound(t, 1).cache
+	p := idlePort(t)
+	p.publish()
+	cache := &p.cache
 	flaky := &flakyArchive{Archive: cache.archive}
 	cache.archive = flaky
 	for i := range 3 {
-		if _, err := cache.get(t.Context(), recentRounds); (err != nil) != (i == 0) {
+		if _, err := cache.get(t.Context(), 0); (err != nil) != (i == 0) {
 			t.Errorf("request %d: %v", i, err)
 		}
 	}

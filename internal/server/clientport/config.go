@@ -15,20 +15,18 @@ import (
 // Config is what a [Port] needs of the rest of the server.
 type Config struct {
 	Federation *federation.Federation
+	Identity   ed25519.PrivateKey
 	Replica    *replica.Replica
 	Log        *replica.Log
 	Rounds     *round.Manager
 	Archive    Archive
 	Notifier   *Notifier
 
-	MaxConnections int
-	Now            func() time.Time
+	Now func() time.Time
 	// MayServeTexts is false until the server knows which posts it withholds. It is stalled meanwhile.
 	MayServeTexts func() bool
 	// Hear is given the first head that each connection shows.
 	Hear func(*wire.Head)
-	// Wrap is applied to each connection after its handshake.
-	Wrap func(key ed25519.PublicKey, conn wire.Conn) wire.Conn
 }
 
 // Archive holds the published rounds. Package archive describes its methods.
@@ -38,7 +36,7 @@ type Archive interface {
 	Revision() uint64
 }
 
-// Notifier wakes every session when there is something to tell the clients. The zero value
+// Notifier wakes every link when there is something to tell the clients. The zero value
 // is ready to use, and is not stalled.
 type Notifier struct {
 	signal  wait.Signal

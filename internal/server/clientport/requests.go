@@ -3,7 +3,6 @@ package clientport
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -14,12 +13,11 @@ import (
 )
 
 // A requestHandler checks the requests of members and newsrooms, and queues them for the
-// log. See "Members" in docs/protocol.md.
+// log. See "Members" in docs/protocol/ledger.md.
 type requestHandler struct {
 	fed     *federation.Federation
 	replica *replica.Replica
 	log     *replica.Log
-	status  *statusSender
 
 	enrolments    chan federation.Enrolment
 	rejoins       chan federation.RejoinRequest
@@ -29,8 +27,8 @@ type requestHandler struct {
 // enrol puts a client's enrolment in the log, and tells the client the outcome.
 func (h *requestHandler) enrol(ctx context.Context, s *session, m *wire.Enrol) error {
 	e, err := federation.ParseEnrolment(m.Enrolment)
-	if err != nil || !s.key.Equal(e.Client) || e.Verify(h.fed) != nil {
-		return s.conn.Send(&wire.Refusal{Reason: wire.Invalid})
+	if err != nil || !s.client.Key.Equal(e.Client) || e.Verify(h.fed) != nil {
+		return s.Send(&wire.Refusal{Reason: wire.Invalid})
 	}
 	refusal, err := h.awaitOutcome(ctx, func(l *ledger.Ledger) (bool, error) {
 		if _, standing := l.Lookup(e.Client); standing != federation.Unknown {
@@ -42,15 +40,16 @@ func (h *requestHandler) enrol(ctx context.Context, s *session, m *wire.Enrol) e
 	case err != nil:
 		return err
 	case refusal != nil:
-		return refuse(s, refusal)
+		return s.Send(refusalFor(refusal))
 	}
-	return h.status.send(s)
+	s.sendStatus(true)
+	return nil
 }
 
 // rejoin puts an expired member's rejoin request in the log, and tells the member the outcome.
 func (h *requestHandler) rejoin(ctx context.Context, s *session, m *wire.Rejoin) error {
 	if !m.Verify(h.fed) {
-		return s.conn.Send(&wire.Refusal{Reason: wire.Invalid})
+		return s.Send(&wire.Refusal{Reason: wire.Invalid})
 	}
 	refusal, err := h.awaitOutcome(ctx,
 		func(l *ledger.Ledger) (bool, error) { return true, l.CanRejoin(m.RejoinRequest) },
@@ -59,15 +58,16 @@ func (h *requestHandler) rejoin(ctx context.Context, s *session, m *wire.Rejoin)
 	case err != nil:
 		return err
 	case errors.Is(refusal, ledger.ErrFull):
-		return refuse(s, refusal)
+		return s.Send(refusalFor(refusal))
 	}
-	return h.status.send(s) // the member is back, or its standing says why not
+	s.sendStatus(true) // the member is back, or its standing says why not
+	return nil
 }
 
 // cancel puts a newsroom's cancellation in the log, and waits until it is committed.
 func (h *requestHandler) cancel(ctx context.Context, s *session, m *wire.Cancel) error {
 	if !m.Verify(h.fed) {
-		return s.conn.Send(&wire.Refusal{Reason: wire.Invalid})
+		return s.sendAttested(m, &wire.Refusal{Reason: wire.Invalid})
 	}
 	refusal, err := h.awaitOutcome(ctx,
 		func(l *ledger.Ledger) (bool, error) { return l.CanCancel(m.Cancellation) },
@@ -76,9 +76,9 @@ func (h *requestHandler) cancel(ctx context.Context, s *session, m *wire.Cancel)
 	case err != nil:
 		return err
 	case refusal != nil:
-		return refuse(s, refusal)
+		return s.sendAttested(m, refusalFor(refusal))
 	}
-	return s.conn.Send(&wire.Done{})
+	return s.sendAttested(m, &wire.Done{})
 }
 
 // sendInvitationStates answers only the newsroom itself: when an invitation was used is not public.
@@ -88,11 +88,11 @@ func (h *requestHandler) sendInvitationStates(ctx context.Context, s *session, m
 	}
 	var reply wire.Message = &wire.Refusal{Reason: wire.NoQuota}
 	h.replica.View(func(l *ledger.Ledger) {
-		if newsroom, states, known := l.InvitationStates(s.key, m.First, m.Count); known {
+		if newsroom, states, known := l.InvitationStates(s.client.Key, m.First, m.Count); known {
 			reply = &wire.InvitationStates{Quota: newsroom.Quota, Suspended: newsroom.Suspended, States: states}
 		}
 	})
-	return s.conn.Send(reply)
+	return s.sendAttested(m, reply)
 }
 
 var refusalReasons = map[error]wire.Reason{
@@ -100,13 +100,13 @@ var refusalReasons = map[error]wire.Reason{
 	ledger.ErrFull: wire.NoRoom, ledger.ErrTooManyRanges: wire.TooManyRanges,
 }
 
-// refuse tells a client why the ledger refuses its request.
-func refuse(s *session, refusal error) error {
+// refusalFor returns the message that says why the ledger refuses a request.
+func refusalFor(refusal error) *wire.Refusal {
 	reason, known := refusalReasons[refusal]
 	if !known {
 		reason = wire.NoQuota
 	}
-	return s.conn.Send(&wire.Refusal{Reason: reason})
+	return &wire.Refusal{Reason: reason}
 }
 
 // awaitOutcome enqueues a request for the log, once. It waits until inspect says that the
@@ -138,15 +138,10 @@ func (h *requestHandler) awaitOutcome(
 func (h *requestHandler) submitQueued(ctx context.Context) {
 	for wait.Sleep(ctx, round.Tick) {
 		if batch := drain(h.enrolments, ledger.MaxEnrolments); len(batch) > 0 {
-			h.log.SignAndSubmit(ledger.Enrol{Enrolments: batch})
-			// Each enrolment costs the log three signature checks, one after another. A whole
-			// crowd that joined at once would stall the log, so the seven servers together
-			// take at most half of its time.
-			wait.Sleep(ctx, time.Duration(len(batch))*2*time.Millisecond)
+			h.log.SubmitPaced(ctx, ledger.Enrol{Enrolments: batch})
 		}
 		if batch := drain(h.rejoins, ledger.MaxRejoins); len(batch) > 0 {
-			h.log.SignAndSubmit(ledger.Rejoin{Requests: batch})
-			wait.Sleep(ctx, time.Duration(len(batch))*time.Millisecond) // one signature check each
+			h.log.SubmitPaced(ctx, ledger.Rejoin{Requests: batch})
 		}
 		for _, c := range drain(h.cancellations, 1) {
 			h.log.SignAndSubmit(ledger.Cancel{Cancellation: c})

@@ -25,15 +25,7 @@ func TestFewClientsCannotTakeManySlots(t *testing.T) {
 	for _, c := range all {
 		table.release(c.slot)
 	}
-	if table.used != 0 || table.spare != 0 {
-		t.Errorf("all have left, yet %d slots and %d spare ones are counted", table.used, table.spare)
-	}
-}
-
-func TestSlotsFollowTheLimitOnOpenFiles(t *testing.T) {
-	for files, want := range map[uint64]int{1024: 512, 20_000: 15_000, 65_536: 60_536, 1<<64 - 1: 500_000} {
-		if got := maxConnectionsFor(files); got != want {
-			t.Errorf("%d files give %d slots, want %d", files, got, want)
-		}
+	if table.used != 0 || len(table.clients) != 0 {
+		t.Errorf("all have left, yet %d slots and %d clients are counted", table.used, len(table.clients))
 	}
 }

@@ -6,42 +6,33 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/archive"
-	"github.com/lanternwall/lanternwall/internal/server/replica"
-	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// A countingConn counts the messages that are sent to it.
-type countingConn struct {
-	wire.Conn
-	sent atomic.Int64
-}
-
-func (s *countingConn) Send(wire.Message) error { s.sent.Add(1); return nil }
-
-// The delays are random, but the chance that half of 400 fall in one tenth of
-// their range is below 2^-250.
 func TestNewsOfAStallIsSpreadOut(t *testing.T) {
 	const crowd = 400
-	synctest.Test(t, func(t *testing.T) {
-		fed := federationtest.New(federationtest.Options{Period: 30 * time.Second}).Federation
-		published := must.Get(archive.Open(t.TempDir(), fed))
-		defer published.Close()
-		p := New(Config{Federation: fed, Replica: replica.New(fed), Archive: published, Notifier: new(Notifier), Now: time.Now})
-		clients := new(countingConn)
-		for range crowd {
-			go p.writeLoop(t.Context(), &session{conn: clients})
+	eachFront(t, func(t *testing.T, p *testPort, f *testFront) {
+		fed := p.fed
+		p.enrol(crowd)
+		var statuses atomic.Int64
+		for i := range uint32(crowd) {
+			conn := f.connect(i + 1)
+			go func() {
+				for m, err := conn.Receive(1000); err == nil; m, err = conn.Receive(1000) {
+					if time.Since(time.UnixMilli(int64(m.(*wire.Status).Now))) < 100*time.Millisecond { // it was read afresh
+						statuses.Add(1)
+					}
+				}
+			}()
 		}
 		// toldIn returns how many more clients have had a status after d.
 		toldIn := func(d time.Duration) int64 {
 			time.Sleep(d)
 			synctest.Wait()
-			return clients.sent.Swap(0)
+			return statuses.Swap(0)
 		}
 		stall := p.config.Notifier.SetStalled
-		toldIn(0) // the first status
+		toldIn(time.Minute) // for the link to be quiet
 
 		stall(true)
 		told := int64(0)

@@ -1,75 +1,107 @@
 package clientport
 
 import (
-	"errors"
+	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/front/link"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/server/replica"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-var errLostStanding = errors.New("the client has lost its standing")
+// This file tells a front what all clients are to know, and each client its own status.
 
-// A statusSender tells clients their standing, the server's state and other servers' moves.
-type statusSender struct {
-	replica  *replica.Replica
-	archive  Archive
-	notifier *Notifier
-	slots    *slotTable
-	now      func() time.Time
+// news is what a front has been told.
+type news struct {
+	mu           sync.Mutex
+	next         uint64
+	certifiedTo  uint64
+	moveVersions [federation.Size]uint64
 }
 
-// send sends a client its status, if the status has changed.
+// announce tells the front of new rounds and moves, and renews its certificate.
+func (l *frontLink) announce() {
+	config, told := &l.port.config, &l.news
+	told.mu.Lock()
+	defer told.mu.Unlock()
+	for i, addresses := range config.Replica.Moves() {
+		if addresses.Version > told.moveVersions[i] {
+			told.moveVersions[i] = addresses.Version
+			l.conn.PutMessage(link.Moved, 0, wire.NewMoved(i+1, addresses))
+		}
+	}
+	next := config.Archive.NextRound()
+	if last := wire.LastCertifiedRound(next, config.Federation.Period); !l.inner && last > told.certifiedTo {
+		told.certifiedTo = last
+		l.conn.PutMessage(link.Certificate, 0, wire.CertifyFront(config.Identity, config.Federation.ID(), l.tlsKey, last))
+	}
+	if next != told.next {
+		told.next = next
+		l.conn.Put(link.Published, next, nil)
+	}
+}
+
+// stallSteps is in how many groups a link's clients are told of a stall.
+const stallSteps = 32
+
+// keepInformed passes on each published round, each change of standing, and each stall and its end.
 //
-// It also gives a client in good standing its connection slot. Other clients stay among
-// the unauthenticated connections. Otherwise neither excluding nor suspending them would
-// free their slots.
-func (st *statusSender) send(s *session) error {
+// News of a stall is spread over a quarter of a period. A client that hears of one tries the other six
+// servers. If the log is slow because the links are full, the whole crowd doing so at once keeps them full.
+func (l *frontLink) keepInformed() {
+	notifier := l.port.config.Notifier
+	var told, first uint64 // how many groups may know of the stall, and which was the first
+	var step <-chan time.Time
+	for {
+		wake := notifier.signal.Next() // before reading the state, or a change in between is missed
+		if !notifier.Stalled() {
+			told, first, step = 0, rand.Uint64N(stallSteps), nil
+		} else if step == nil && told < stallSteps {
+			step = time.After(l.port.config.Federation.Pace() / 4 / stallSteps)
+		}
+		for _, s := range l.allSessions() {
+			s.sendStatus((s.id+first)%stallSteps < told)
+		}
+		l.announce()
+		select {
+		case <-step:
+			told, step = told+1, nil
+		case <-wake:
+		case <-l.ctx.Done():
+			return
+		}
+	}
+}
+
+// sendStatus sends a client its status, if that has changed. The start of a stall counts as a change only if stallIsNews.
+// Every Status is read afresh, and whole: an old admission beside a new round would clear a copied folder.
+//
+// It also gives a client in good standing its slot. The front hangs up on one who loses that standing.
+func (s *session) sendStatus(stallIsNews bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status := &wire.Status{Next: st.archive.NextRound(), Stalled: st.notifier.Stalled(), Now: uint64(st.now().UnixMilli())}
-	st.replica.View(func(l *ledger.Ledger) {
-		status.Client, status.Standing = l.Lookup(s.key)
+	config := &s.link.port.config
+	status := wire.Status{Next: config.Archive.NextRound(), Stalled: config.Notifier.Stalled()}
+	config.Replica.View(func(l *ledger.Ledger) {
+		status.Client, status.Standing = l.Lookup(s.client.Key)
 		if status.Standing == federation.Expired {
 			status.Ticket = l.Ticket()
 		}
 	})
-	// Moves are read after the standing, so that a client that hears of its enrolment has
-	// heard of every earlier move.
-	if err := st.sendMoves(s); err != nil {
-		return err
-	}
 	last := s.lastStatus
-	if last != nil && last.Standing == status.Standing && last.Stalled == status.Stalled &&
-		last.Client == status.Client && last.Ticket == status.Ticket {
-		return nil
+	if s.ended || last != nil && last.Standing == status.Standing && last.Client == status.Client && last.Ticket == status.Ticket &&
+		(last.Stalled == status.Stalled || status.Stalled && !stallIsNews) {
+		return
 	}
-	st.replica.View(func(l *ledger.Ledger) { status.Last = l.LastAdmission(s.key) }) // only now, since it may be slow
-	lostStanding := s.slot != nil && (status.Standing != federation.Enrolled || status.Client != last.Client)
+	config.Replica.View(func(l *ledger.Ledger) { status.Last = l.LastAdmission(s.client.Key) })
+	status.Now, status.NewKeys = uint64(config.Now().UnixMilli()), config.Rounds.NewKeys()
 	if status.Standing == federation.Enrolled && s.slot == nil {
-		s.slot = st.slots.acquire(status.Client, s.disconnect)
-		s.limiter = s.slot.messages
-		s.markAuthenticated(s.slot.clientState)
+		s.slot = s.link.port.slots.acquire(status.Client, s.disconnect)
 	}
-	s.lastStatus = status
-	err := s.conn.Send(status)
-	if lostStanding {
-		return errLostStanding
-	}
-	return err
-}
-
-// sendMoves tells a client of each move in the log, once. The caller holds s.mu.
-func (st *statusSender) sendMoves(s *session) error {
-	for i, addresses := range st.replica.Moves() {
-		if addresses.Version > s.moveVersions[i] {
-			s.moveVersions[i] = addresses.Version
-			if err := s.conn.Send(wire.NewMoved(i+1, addresses)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	// Moves are read after the standing, so that a client that hears of its enrolment has heard of every earlier move.
+	s.link.announce()
+	s.lastStatus = new(status)
+	s.sendAttested(nil, s.lastStatus)
 }

@@ -1,5 +1,5 @@
 // Package datadir is a server's data folder. It locks the folder, retries writes that
-// fail, keeps each round's files, erases past eras, and warns the operator of corruption.
+// fail, keeps the roots and each round's files, erases past eras, and warns the operator of corruption.
 package datadir
 
 import (
@@ -27,6 +27,7 @@ const (
 	ArchiveDir = "archive"
 	KeysDir    = "keys"
 	LogDir     = "log"
+	RootsDir   = "roots"
 	roundsDir  = "rounds"
 	ownerFile  = "owner" // names the server and the federation that the folder belongs to
 )
@@ -181,7 +182,7 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 	return nil
 }
 
-// EraseErasBefore destroys the sealing keys, seeds and log in the data folder at path,
+// EraseErasBefore destroys the sealing keys, roots and log in the data folder at path,
 // and the snapshots of the eras before era. Ledgers that the log has set aside are kept.
 func EraseErasBefore(path string, era int) error {
 	return errors.Join(eraseEras(path, era, math.MaxUint64), durable.Remove(filepath.Join(path, roundsDir)))
@@ -195,6 +196,7 @@ func eraseEras(path string, era int, next uint64) error {
 	}
 	err = errors.Join(
 		keys.Erase(math.MaxUint64, nil),
+		eraseRoots(path),
 		eraseRounds(path, math.MaxUint64, next),
 		order.Erase(filepath.Join(path, LogDir)),
 	)

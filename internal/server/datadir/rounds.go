@@ -24,6 +24,7 @@ type RoundFiles struct {
 	identity ed25519.PrivateKey // the secret that [spool.Open] needs
 	spools   sync.Map           // a *spool.Spool for each fileName that has been loaded
 	erasing  sync.Mutex
+	roots    sync.Map // a *rootsFile for each number
 }
 
 // RoundFiles returns the files of the unpublished rounds, for the server with that identity key.
@@ -47,7 +48,7 @@ func (f *RoundFiles) Load(ctx context.Context, round uint64, file string, size i
 			f.dir.WarnCorruptRound(round, fmt.Sprintf("records in the file %s failed their checksums", file))
 		}
 		f.spools.Store(fileName{round, file}, opened)
-		records = slices.DeleteFunc(all, func(b []byte) bool { return len(b) != size })
+		records = slices.DeleteFunc(all, func(b []byte) bool { return size != 0 && len(b) != size })
 		return err
 	})
 	return records, err

@@ -23,6 +23,9 @@ func TestARoundGetsOnlyRecordsOfItsSize(t *testing.T) {
 	if got := string(bytes.Join(records, []byte(" "))); got != "one two" || err != nil {
 		t.Errorf("got %q, %v", got, err)
 	}
+	if all := must.Get(dir.RoundFiles(identity).Load(t.Context(), 5, "held", 0)); len(all) != 5 {
+		t.Errorf("without a size it got %q", all)
+	}
 }
 
 func TestOnlyTheRecordOutlastsErasureAndOnlyUntilTheArchiveHasIt(t *testing.T) {

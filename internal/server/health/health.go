@@ -49,6 +49,10 @@ type Status struct {
 	Connections       int       `json:"connections"`
 	MaxConnections    int       `json:"seats"` // the most connections that the server takes from clients
 
+	Fronts           []Front `json:"fronts,omitempty"`             // their connections and seats are among those above
+	FrontsProblem    string  `json:"fronts_problem,omitempty"`     // why they keep the server from vouching
+	FrontListProblem string  `json:"front_list_problem,omitempty"` // why their list cannot be read
+
 	Waiting *Waiting `json:"waiting,omitempty"` // for other servers, or for its operator's word
 
 	ArchiveDamaged bool `json:"archive_damaged,omitempty"` // reads have met damaged rounds that are not mended yet
@@ -181,18 +185,19 @@ func StatusOf(c federation.Change) ChangeStatus {
 
 // PeerStatus is a peer, as this server sees it.
 type PeerStatus struct {
-	Server       int          `json:"server"`
-	Name         string       `json:"name"`
-	Build        string       `json:"build,omitempty"` // the version that the peer last reported
-	Connected    bool         `json:"connected"`
-	Starting     bool         `json:"starting,omitempty"`      // it answers, but is not connected, since it takes no part yet
-	Deaf         bool         `json:"deaf,omitempty"`          // it is connected, but has not answered at its own address for some periods
-	NeverCalls   bool         `json:"never_calls,omitempty"`   // it is connected, but has not got through to this server's for as long
-	OtherVersion bool         `json:"other_version,omitempty"` // it answers, but with another version of the protocol
-	Height       int64        `json:"height"`
-	Published    uint64       `json:"published"`      // how many rounds the peer has reported to the log
-	Lies         []Lie        `json:"lies,omitempty"` // since this server started
-	MissingTexts MissingTexts `json:"gaps,omitzero"`
+	Server         int          `json:"server"`
+	Name           string       `json:"name"`
+	Build          string       `json:"build,omitempty"` // the version that the peer last reported
+	Connected      bool         `json:"connected"`
+	Starting       bool         `json:"starting,omitempty"`         // it answers, but is not connected, since it takes no part yet
+	Deaf           bool         `json:"deaf,omitempty"`             // it is connected, but has not answered at its own address for some periods
+	NeverCalls     bool         `json:"never_calls,omitempty"`      // it is connected, but has not got through to this server's for as long
+	ClientPortShut bool         `json:"client_port_shut,omitempty"` // it is connected, but its port for clients takes no connection from here
+	OtherVersion   bool         `json:"other_version,omitempty"`    // it answers, but with another version of the protocol
+	Height         int64        `json:"height"`
+	Published      uint64       `json:"published"`      // how many rounds the peer has reported to the log
+	Lies           []Lie        `json:"lies,omitempty"` // since this server started
+	MissingTexts   MissingTexts `json:"gaps,omitzero"`
 }
 
 // A Lie counts the times that a peer was caught at one kind of lie.

@@ -26,7 +26,7 @@ const (
 
 	// ProgressFile says how far the log once got. It is outside the data, so that it shows when those are old.
 	ProgressFile = "progress"
-	// ForkedFile has the evidence that stopped the server: see "Two histories" in docs/protocol.md.
+	// ForkedFile has the evidence that stopped the server: see "Two histories" in docs/protocol/recovery.md.
 	ForkedFile = "forked"
 
 	// These two files are empty. Their presence says why the key has no seat.

@@ -101,18 +101,30 @@ func (s *Site) Problem() string {
 	return *cmp.Or(s.problem.Load(), new(string))
 }
 
-// Listener returns l with TLS on it. A handshake happens at the first read,
-// under that read's deadline.
-func (s *Site) Listener(l net.Listener) net.Listener {
+// Certificate returns the site's certificate, or the one that answers the authority's challenge. Either may be nil.
+func (s *Site) Certificate(challenge bool) *tls.Certificate {
+	if challenge {
+		return s.challengeCert.Load()
+	}
+	return s.certificate.Load()
+}
+
+// Listener is [NewListener] with the site's certificates.
+func (s *Site) Listener(l net.Listener) net.Listener { return NewListener(l, s.Certificate) }
+
+// TunnelWeight is how many unauthenticated connections a tunnel through HTTPS counts as. With TLS inside
+// TLS, 1,000 of them could take over 100 MB.
+const TunnelWeight = 8
+
+// NewListener returns l with TLS on it. A handshake happens at the first read, under that read's
+// deadline. It fails if certificate, which is like [Site.Certificate], returns nil.
+func NewListener(l net.Listener, certificate func(challenge bool) *tls.Certificate) net.Listener {
 	return listener{l, &tls.Config{
 		NextProtos:             []string{"http/1.1", acme.ALPNProto}, // WebSockets need HTTP/1.1
 		SessionTicketsDisabled: true,                                 // a ticket would link one reader's visits
 		GetConfigForClient:     wire.AfterHello(maxRecords),
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			if len(hello.SupportedProtos) == 1 && hello.SupportedProtos[0] == acme.ALPNProto {
-				return s.challengeCert.Load(), nil
-			}
-			return s.certificate.Load(), nil // nil fails the handshake
+			return certificate(len(hello.SupportedProtos) == 1 && hello.SupportedProtos[0] == acme.ALPNProto), nil
 		},
 	}}
 }
@@ -231,7 +243,7 @@ func (s *Site) renew(ctx context.Context) error {
 	_, err := client.Register(ctx, new(acme.Account), acme.AcceptTOS)
 	if err != nil && !errors.Is(err, acme.ErrAccountAlreadyExists) {
 		return fmt.Errorf("cannot register with the authority (%w): "+
-			"check that this machine can reach it, and [https] in server.toml", err)
+			"check that this machine can reach it, and the authority's URL in server.toml or --authority", err)
 	}
 	key := newKey()
 	chain, err := s.order(ctx, client, key)
@@ -245,7 +257,7 @@ func (s *Site) renew(ctx context.Context) error {
 	}
 	c, err := s.parse(file)
 	if err != nil {
-		return fmt.Errorf("the authority's certificate is of no use (%w): name another authority in server.toml", err)
+		return fmt.Errorf("the authority's certificate is of no use (%w): name another authority", err)
 	}
 	s.certificate.Store(c)
 	return s.write(certificateFile, file)

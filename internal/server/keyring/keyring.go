@@ -1,5 +1,5 @@
 // Package keyring keeps a server's sealing keys on disk, one file each, so that
-// a key can be erased on its own. See "Sealing keys" in docs/protocol.md.
+// a key can be erased on its own. See "Sealing keys" in docs/protocol/round.md.
 package keyring
 
 import (
@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/submission/fast"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
@@ -54,7 +55,7 @@ func Open(dir string) (*Keyring, error) {
 		serial, _ := strconv.ParseUint(strings.TrimSuffix(file.Name(), suffix), 10, 64)
 		if lost && path == k.path(serial) {
 			k.keys = append(k.keys, key{serial: serial})
-		} else if secret, err := submission.ParseSealingSecret(data); err == nil && path == k.path(serial) {
+		} else if secret, err := fast.ParseSealingSecret(data); err == nil && path == k.path(serial) {
 			k.keys = append(k.keys, key{serial, secret.Public(), secret})
 		} else if err := shred(path); err != nil {
 			return nil, err
@@ -103,7 +104,7 @@ func (k *Keyring) Public(serial uint64) ([]byte, error) {
 	}
 	data, public := submission.GenerateSealingKey()
 	defer clear(data)
-	secret, err := submission.ParseSealingSecret(data)
+	secret, err := fast.ParseSealingSecret(data)
 	if err != nil {
 		return nil, err
 	}

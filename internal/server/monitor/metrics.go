@@ -53,7 +53,6 @@ func newMetrics(fed *federation.Federation) *Metrics {
 		auditCPU: counter("audit_cpu_seconds_total", "CPU time of the whole process while an audit was running."),
 		events: map[round.Event]prometheus.Counter{
 			round.Rejected: counter("rejected_parts_total", "Parts of submissions that failed a check."),
-			round.Dropped:  counter("dropped_forwards_total", "Parts not forwarded because a peer was too slow."),
 			round.Repaired: counter("repaired_total", "Admitted submissions that had to be fetched from peers."),
 		},
 		posts:           counter("posts_total", "Posts published."),

@@ -24,7 +24,7 @@ const LieLog round.Lie = "log"
 
 var allLies = []round.Lie{
 	round.LieShare, round.LieVerdict, round.LieReceipt, round.LieCosignature, round.LieRepair, round.LieSum,
-	round.LieRound, round.LieRequest, LieLog, health.SignedTwice,
+	round.LieBatch, round.LieRound, round.LieRequest, LieLog, health.SignedTwice,
 }
 
 // A Monitor implements [round.Monitor]. It is safe for concurrent use.

@@ -1,8 +1,7 @@
 // Package peer keeps a server's connections to the other six. It knows who is
 // at each end and how much they may ask, but not what the messages mean.
 //
-// There are two ways to send. [Links.Call] makes a request and reads its replies. [Links.Push]
-// sends bulk data, with no guarantee of delivery.
+// [Links.Call] makes a request and reads its replies. Nothing is sent unasked.
 //
 // The log's links use the same port, keys and limits on handshakes, and the TLS handshake names
 // their protocol. Each has a TCP connection of its own, so bulk data never queues ahead of a vote.
@@ -13,6 +12,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,10 +30,13 @@ const (
 	MaxHandshakes = 256
 	// HandshakeTimeout is how long a connection may stay unauthenticated.
 	HandshakeTimeout = 2 * dialTimeout
+	// MaxFrontConnections is the room that the port has for fronts.
+	MaxFrontConnections = 512
 
-	maxIncoming = 128 // connections from one peer
-	maxIdle     = 24  // connections to one peer kept for later calls
-	dialTimeout = 3 * time.Second
+	maxIncoming    = 128 // connections from one peer
+	maxIdle        = 24  // connections to one peer kept for later calls
+	maxIdleBundles = 3
+	dialTimeout    = 3 * time.Second
 )
 
 // keepAlive notices within seconds that a peer has lost its power or its route,
@@ -49,10 +52,10 @@ type Config struct {
 	Keys  [federation.Size]ed25519.PublicKey
 	// Locate returns where to dial a peer now.
 	Locate func(peer int) string
+	// Crowd, if set, returns how many clients a round may have.
+	Crowd func() int
 	// Dial, if set, takes the place of TCP.
 	Dial wire.DialFunc
-	// MaxRequest is the size of the largest request or pushed message.
-	MaxRequest int
 	// MaxConnAge is how long a connection is kept for further calls. The connection is closed within
 	// twice that time, or when its last call ends. Calls carry seeds, and a connection's keys
 	// decrypt all that it ever carried.
@@ -61,12 +64,23 @@ type Config struct {
 	// dials another, because these links do not count towards maxIncoming.
 	ServeLog func(from int, conn net.Conn)
 	// Meter is applied to each socket, to count its bytes. Wrap is applied to each connection for
-	// calls or pushes, to record or alter its messages.
+	// calls, to record or alter its messages.
 	Meter func(net.Conn) net.Conn
 	Wrap  func(peer int, conn wire.Conn) wire.Conn
 	// OtherVersion, if set, is told of a peer that runs another version, once in ten minutes at most.
 	OtherVersion func(peer int)
+	// Fronts, if set, share the port.
+	Fronts Fronts
 }
+
+// Fronts are a server's own fronts. They have protocols of their own, so a front's key is never a peer's.
+type Fronts interface {
+	Lists(key ed25519.PublicKey) bool
+	// Serve serves a connection. It must hold no more than MaxFrontConnections at once.
+	Serve(ctx context.Context, key ed25519.PublicKey, protocol wire.Protocol, conn net.Conn)
+}
+
+var frontProtocols = []wire.Protocol{wire.FrontProtocol, wire.FrontCallProtocol, wire.FrontBackProtocol}
 
 // A Handler deals with one message from a peer, and writes any replies to conn.
 // If it returns an error the connection is closed.
@@ -81,26 +95,15 @@ type Links struct {
 	pulseInterval, maxSilence time.Duration // the constants, except in tests
 }
 
-// A peerState is the connections, limits and queue for one peer.
+// A peerState is the connections and limits for one peer.
 type peerState struct {
 	log, others linkBudget // apart, so that bulk data never delays a vote
 
-	incoming      atomic.Int32    // open connections from the peer
-	ackLimiter    *rate.Limiter   // for acknowledging the batches that the peer pushes
-	redialLimiter *rate.Limiter   // for replacing the connections that push to the peer
-	idle          chan callConn   // connections to the peer, between calls
-	queue         chan queuedSend // waiting to be pushed
-	maxBatch      int             // the most messages to push at once
-	collecting    chan struct{}   // a semaphore, held by the stream that is taking from the queue
-	diallingLog   chan struct{}   // a semaphore, held while the log's link is being dialled
-
-	inFlight     [streams]atomic.Pointer[time.Time] // when each stream's batch began to wait, or nil
-	failingSince [streams]atomic.Pointer[time.Time] // each stream's first failure since its last acknowledgement, or nil
-
-	oldest      atomic.Pointer[time.Time] // nothing in the queue is older than this
-	lastLoss    atomic.Pointer[time.Time] // when a push was last dropped for good
-	roundTrip   atomic.Int64              // of the last batch, as a time.Duration
-	unreachable atomic.Bool               // a stream's last attempt to connect failed
+	incoming    atomic.Int32  // open connections from the peer
+	idle        chan callConn // connections to the peer, between calls
+	idleBundles chan callConn
+	bundles     bundles
+	diallingLog chan struct{} // a semaphore, held while the log's link is being dialled
 
 	otherVersion atomic.Bool // the last attempt to connect found another version
 	warnings     rate.Sometimes
@@ -129,32 +132,41 @@ func (b *linkBudget) chargeReads(conn *wire.TLSConn) {
 type callConn struct {
 	wire.Conn
 	dialledAt time.Time
+	idle      chan callConn // where it waits between calls
 }
 
 // New returns links that are not yet running.
 func New(config Config) (*Links, error) {
 	if config.Dial == nil {
-		config.Dial = (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext
+		config.Dial = (&net.Dialer{KeepAliveConfig: keepAlive, Control: openWindow}).DialContext
+	}
+	if config.Crowd == nil {
+		config.Crowd = func() int { return 0 }
 	}
 	l := &Links{config: config, pulseInterval: pulseInterval, maxSilence: maxSilence}
 	for i := range l.peers {
 		// An honest peer dials the log five times a second at most, and sends it 2,048 frames. One that
-		// has just started opens all its other connections at once, and may forward for every client.
+		// has just started opens all its other connections at once, and may be asked for a whole round.
 		l.peers[i].log = linkBudget{rate.NewLimiter(5, 50), rate.NewLimiter(5000, 20_000)}
 		l.peers[i].others = linkBudget{rate.NewLimiter(25, 2*maxIncoming), rate.NewLimiter(5000, 200_000)}
 		l.peers[i].warnings.Interval = 10 * time.Minute
 		l.peers[i].idle = make(chan callConn, maxIdle)
-		l.peers[i].ackLimiter = rate.NewLimiter(200, 1000)
-		l.peers[i].redialLimiter = rate.NewLimiter(4, 4*streams)
-		l.peers[i].maxBatch = max(minBatch, batchBytes/max(config.MaxRequest, wire.MaxControlMessage))
-		l.peers[i].collecting = make(chan struct{}, 1)
+		l.peers[i].idleBundles = make(chan callConn, maxIdleBundles)
+		l.peers[i].bundles.byName = map[bundleName]*bundle{}
 		l.peers[i].diallingLog = make(chan struct{}, 1)
-		l.peers[i].queue = make(chan queuedSend, maxQueue)
 	}
 	var err error
 	isPeer := func(key ed25519.PublicKey) bool { return l.peerWithKey(key) != 0 }
-	l.acceptor, err = wire.PeerProtocol(config.Era).NewAcceptor(config.Key, isPeer, wire.LogProtocol(config.EraID))
-	return l, err
+	l.acceptor, err = wire.PeerProtocol(config.Era).NewAcceptor(config.Key, isPeer, wire.LogProtocol(config.EraID), stripeProtocol(config.Era))
+	if err != nil || config.Fronts == nil {
+		return l, err
+	}
+	fronts, err := frontProtocols[0].NewAcceptor(config.Key, config.Fronts.Lists, frontProtocols[1:]...)
+	if err != nil {
+		return nil, err
+	}
+	l.acceptor = l.acceptor.Or(fronts)
+	return l, nil
 }
 
 // Others returns the numbers of the other six servers.
@@ -178,19 +190,15 @@ func (l *Links) peerWithKey(key ed25519.PublicKey) int {
 	return 0
 }
 
-// Run serves the peers that connect to listener and sends what is pushed,
-// until ctx ends.
+// Run serves the peers that connect to listener, until ctx ends.
 func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) {
-	var senders sync.WaitGroup
+	var closers sync.WaitGroup
 	for _, n := range l.Others() {
-		for stream := range streams {
-			senders.Go(func() { l.stream(ctx, n, stream) })
-		}
-		senders.Go(func() { l.closeIdlePeriodically(ctx, n) })
+		closers.Go(func() { l.closeIdlePeriodically(ctx, n) })
 	}
 	limits := connlimit.Limits{
 		Unauthenticated: MaxHandshakes,
-		Total:           MaxHandshakes + (federation.Size-1)*(maxIncoming+1), // one more for the log
+		Total:           MaxHandshakes + MaxFrontConnections + (federation.Size-1)*(maxIncoming+1), // one more for the log
 		Timeout:         HandshakeTimeout,
 		Rate:            200,
 	}
@@ -200,6 +208,11 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 		}
 		conn, key, err := l.acceptor.Accept(ctx, l.config.Meter(raw))
 		if err != nil {
+			return
+		}
+		if slices.Contains(frontProtocols, conn.Protocol()) {
+			markAuthenticated()
+			l.config.Fronts.Serve(ctx, key, conn.Protocol(), conn.Hijack())
 			return
 		}
 		from := l.peerWithKey(key)
@@ -215,29 +228,31 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 			l.serve(ctx, from, conn, handle)
 		}
 	})
-	senders.Wait()
+	closers.Wait()
 	for _, n := range l.Others() {
 		l.closeIdle(n)
 	}
 }
 
-func (l *Links) serve(ctx context.Context, from int, bare wire.Conn, handle Handler) {
-	conn := l.config.Wrap(from, bare)
-	defer conn.Close()
+func (l *Links) serve(ctx context.Context, from int, conn wire.Conn, handle Handler) {
 	p := &l.peers[from-1]
 	defer p.incoming.Add(-1)
 	if p.incoming.Add(1) > maxIncoming {
 		return
 	}
+	if stripe, ok := conn.(*wire.TLSConn); ok && stripe.Protocol() == stripeProtocol(l.config.Era) {
+		p.bundles.join(ctx, stripe, l.maxSilence, func(bundle wire.Conn) { l.serveCalls(ctx, from, bundle, handle) })
+	} else {
+		l.serveCalls(ctx, from, conn, handle)
+	}
+}
+
+func (l *Links) serveCalls(ctx context.Context, from int, bare wire.Conn, handle Handler) {
+	conn := l.config.Wrap(from, bare)
+	defer conn.Close()
 	for {
-		request, err := conn.Receive(l.config.MaxRequest)
-		if _, batchEnds := request.(*wire.Done); batchEnds {
-			if err = wait.Tokens(ctx, p.ackLimiter, 1); err == nil {
-				err = conn.Send(request)
-			}
-		} else if _, isPushed := request.(*wire.Forward); isPushed {
-			err = handle(ctx, from, request, conn)
-		} else if err == nil {
+		request, err := conn.Receive(wire.MaxPeerRequest)
+		if err == nil {
 			stopPulses := l.startPulses(bare)
 			err = handle(ctx, from, request, conn)
 			stopPulses()
@@ -255,7 +270,7 @@ func (l *Links) dial(ctx context.Context, to int, protocol wire.Protocol, patien
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	// No other handshake starts during the log's. A flooded port drops the oldest handshake of
-	// the network that has the most, so our own streams and calls would push the log's out.
+	// the network that has the most, so our own calls would push the log's out.
 	diallingLog := l.peers[to-1].diallingLog
 	select {
 	case diallingLog <- struct{}{}:
@@ -281,7 +296,7 @@ func (l *Links) dial(ctx context.Context, to int, protocol wire.Protocol, patien
 	if err == nil {
 		l.budget(to, protocol).chargeReads(conn)
 	}
-	if protocol != wire.LogProtocol(l.config.EraID) { // whose handshake cannot tell
+	if protocol == wire.PeerProtocol(l.config.Era) { // no other handshake can tell
 		p, other := &l.peers[to-1], errors.Is(err, wire.ErrOtherVersion)
 		p.otherVersion.Store(other)
 		if other && l.config.OtherVersion != nil {
@@ -308,8 +323,12 @@ func (l *Links) DialLog(ctx context.Context, to int) (net.Conn, error) {
 func (l *Links) Call(
 	ctx context.Context, to int, request wire.Message, limit int, handle func(wire.Message) error,
 ) error {
+	stripes, idle := l.stripes(request), l.peers[to-1].idle
+	if stripes > 1 {
+		idle = l.peers[to-1].idleBundles
+	}
 	select {
-	case conn := <-l.peers[to-1].idle:
+	case conn := <-idle:
 		replied, err := l.call(ctx, to, conn, request, limit, handle)
 		if replied || ctx.Err() != nil {
 			return err
@@ -317,10 +336,10 @@ func (l *Links) Call(
 		l.closeIdle(to) // the peer has restarted, so the other idle connections are dead too
 	default:
 	}
-	conn, err := l.dial(ctx, to, wire.PeerProtocol(l.config.Era), l.maxSilence)
+	conn, err := l.dialCalls(ctx, to, stripes)
 	if err == nil {
 		replies := &pulseReader{conn, l.pulseInterval, time.Now()}
-		_, err = l.call(ctx, to, callConn{l.config.Wrap(to, replies), time.Now()}, request, limit, handle)
+		_, err = l.call(ctx, to, callConn{l.config.Wrap(to, replies), time.Now(), idle}, request, limit, handle)
 	}
 	return err
 }
@@ -342,7 +361,7 @@ func (l *Links) call(
 	}
 	if stopWatching() && err == nil && time.Since(conn.dialledAt) < l.config.MaxConnAge {
 		select {
-		case l.peers[to-1].idle <- conn:
+		case conn.idle <- conn:
 			return replied, nil
 		default:
 		}
@@ -368,6 +387,8 @@ func (l *Links) closeIdle(to int) {
 	for {
 		select {
 		case conn := <-l.peers[to-1].idle:
+			conn.Close()
+		case conn := <-l.peers[to-1].idleBundles:
 			conn.Close()
 		default:
 			return

@@ -7,6 +7,8 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 // A Log is the common log, as one server submits to it.
@@ -48,8 +50,17 @@ func (l *Log) SignAndSubmit(statement ledger.Statement) {
 	l.submit(ledger.Sign(l.fed, l.key, statement))
 }
 
+// maxQueuedForPaced is how many bytes of this server's statements may wait for a block, before one that can
+// wait is held back. So this server's rosters and answers never stand behind more than a block has room for.
+const maxQueuedForPaced = 2 * ledger.MaxStatement
+
+// SubmitPaced is [Log.SignAndSubmit] for a statement that must leave the log to the rounds. It waits until
+// the log has room to spare, or ctx ends.
+func (l *Log) SubmitPaced(ctx context.Context, statement ledger.Statement) {
+	for l.Status().Queued > maxQueuedForPaced && wait.Sleep(ctx, round.Tick/4) {
+	}
+	l.SignAndSubmit(statement)
+}
+
 // CaughtUp reports whether this server's log has caught up with its peers' logs.
 func (l *Log) CaughtUp() bool { return l.Status().CaughtUp }
-
-// Queued returns how many bytes of this server's statements are waiting for a block.
-func (l *Log) Queued() int { return l.Status().Queued }

@@ -4,7 +4,9 @@ package replica
 
 import (
 	"context"
+	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -19,6 +21,9 @@ type Replica struct {
 	rounds  *round.Manager // is told of each change
 	changed wait.Signal    // is broadcast after every block
 
+	// trustedFrom is the round from which the signatures that a server passes on are checked before they are in a block.
+	trustedFrom [federation.Size]atomic.Uint64
+
 	mu     sync.RWMutex
 	ledger *ledger.Ledger
 }
@@ -31,7 +36,7 @@ func New(fed *federation.Federation) *Replica {
 // Notify makes the replica tell rounds of each change. It must be called before the log runs.
 func (r *Replica) Notify(rounds *round.Manager) { r.rounds = rounds }
 
-// StartFrom replaces the empty ledger with a later era's first. It must be called before
+// StartFrom replaces the empty ledger with the era's first. It must be called before
 // the log runs, and before anything else reads the replica.
 func (r *Replica) StartFrom(first *ledger.Ledger) { r.ledger = first }
 
@@ -57,10 +62,26 @@ func (r *Replica) Moves() (moves [federation.Size]federation.Addresses) {
 // Check implements [order.App].
 func (r *Replica) Check(raw []byte) (urgent bool, err error) {
 	statement, err := ledger.Parse(r.fed, raw)
-	if err == nil {
-		r.View(func(l *ledger.Ledger) { urgent, err = l.Check(statement) })
+	if err != nil {
+		return false, err
+	}
+	var round uint64
+	r.View(func(l *ledger.Ledger) {
+		urgent, err = l.Check(statement)
+		round = l.NextToClose()
+	})
+	// The ledger bars a forger only once a block has the forgery, and a liar need not let it come to that.
+	if trustedFrom := &r.trustedFrom[statement.From-1]; round >= trustedFrom.Load() && !r.verifyAhead(statement) {
+		trustedFrom.Store(round + 1)
 	}
 	return urgent, err
+}
+
+// verifyAhead checks members' signatures without the lock, and reports whether it found no forgery.
+func (r *Replica) verifyAhead(statements ...ledger.Signed) bool {
+	var work func() bool
+	r.View(func(l *ledger.Ledger) { work = l.VerifyAhead(statements...) })
+	return work()
 }
 
 // Apply implements [order.App].
@@ -71,6 +92,7 @@ func (r *Replica) Apply(block order.Block) {
 			statements = append(statements, statement)
 		}
 	}
+	r.verifyAhead(statements...)
 	r.mu.Lock()
 	r.ledger.Apply(block.Time, statements)
 	r.mu.Unlock()
@@ -78,10 +100,22 @@ func (r *Replica) Apply(block order.Block) {
 	r.changed.Broadcast()
 }
 
-// Snapshot implements [order.App].
-func (r *Replica) Snapshot() (snapshot []byte) {
-	r.View(func(l *ledger.Ledger) { snapshot = l.Snapshot() })
-	return snapshot
+// DeferSnapshot implements [order.App].
+func (r *Replica) DeferSnapshot() (write func(io.Writer) error) {
+	r.View(func(l *ledger.Ledger) { write = l.DeferSnapshot() })
+	return write
+}
+
+// Size implements [order.App].
+func (r *Replica) Size() (size int) {
+	r.View(func(l *ledger.Ledger) { size = l.Size() })
+	return size
+}
+
+// Scale implements [order.App].
+func (r *Replica) Scale() (scale int) {
+	r.View(func(l *ledger.Ledger) { scale = l.Scale() })
+	return min(scale, order.MaxScale)
 }
 
 // Contradicts is order.Config.Contradicts. It leaves a snapshot that does not parse to [Replica.Restore].

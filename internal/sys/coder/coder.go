@@ -35,7 +35,7 @@ type Coder struct {
 	w       io.Writer // if nil, everything stays in pending
 	pending []byte    // short fields, gathered into one write
 
-	scratch [8]byte
+	scratch [binary.MaxVarintLen64]byte
 	err     error
 }
 
@@ -90,7 +90,7 @@ func (c *Coder) refuse(bad bool, err error) {
 
 // Fixed writes b, or fills it.
 func (c *Coder) Fixed(b []byte) {
-	const short = 4 << 10
+	const short, maxPending = 4 << 10, 1 << 20
 	switch {
 	case c.err != nil:
 	case c.Reading():
@@ -99,7 +99,7 @@ func (c *Coder) Fixed(b []byte) {
 			c.left -= len(b)
 			_, c.err = io.ReadFull(c.r, b)
 		}
-	case c.w == nil || len(b) <= short:
+	case c.w == nil || len(b) <= short && len(c.pending) < maxPending:
 		c.pending = append(c.pending, b...)
 	default:
 		c.flush()
@@ -124,7 +124,7 @@ func Number[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, p 
 		v = uint64(*p)
 	}
 	binary.BigEndian.PutUint64(c.scratch[:], v)
-	c.Fixed(c.scratch[8-size:])
+	c.Fixed(c.scratch[8-size : 8])
 	if c.Reading() {
 		*p = T(binary.BigEndian.Uint64(c.scratch[:]))
 	}
@@ -135,6 +135,21 @@ func (c *Coder) Uint32(p *uint32) { Number(c, p, 4) }
 
 // Uint64 reads or writes eight bytes.
 func (c *Coder) Uint64(p *uint64) { Number(c, p, 8) }
+
+// Uvarint reads or writes seven bits a byte, as [binary.AppendUvarint] does. It must be the shortest form.
+func (c *Coder) Uvarint(p *uint64) {
+	if !c.Reading() {
+		c.Fixed(binary.AppendUvarint(c.scratch[:0], *p))
+		return
+	}
+	size := 0
+	for more := true; more && size < len(c.scratch); size++ {
+		c.Fixed(c.scratch[size : size+1])
+		more = c.scratch[size] >= 0x80
+	}
+	*p, _ = binary.Uvarint(c.scratch[:size]) // zero if it is too long
+	c.Require(binary.PutUvarint(c.scratch[:], *p) == size)
+}
 
 // Enum reads or writes one byte, which must not exceed last.
 func Enum[T ~uint8](c *Coder, p *T, last T) {
@@ -169,6 +184,10 @@ func (c *Coder) Time(p *time.Time) {
 func (c *Coder) Count(have, limit, size int) int {
 	n := uint64(have)
 	Number(c, &n, 4)
+	return c.bound(n, limit, size)
+}
+
+func (c *Coder) bound(n uint64, limit, size int) int {
 	c.refuse(n > uint64(min(limit, c.left/size)), ErrTooLarge)
 	if !c.Reading() || c.Failed() {
 		return 0
@@ -195,6 +214,15 @@ func List[T any](c *Coder, p *[]T, limit, size int, item func(*T)) {
 // Bytes reads or writes a list of at most limit bytes.
 func (c *Coder) Bytes(p *[]byte, limit int) {
 	Length(c, p, limit, 1)
+	c.Fixed(*p)
+}
+
+// VarBytes is like [Coder.Bytes], but the length is a [Coder.Uvarint], and what is read is never nil.
+func (c *Coder) VarBytes(p *[]byte, limit int) {
+	n := uint64(len(*p))
+	if c.Uvarint(&n); c.Reading() {
+		*p = make([]byte, c.bound(n, limit, 1))
+	}
 	c.Fixed(*p)
 }
 

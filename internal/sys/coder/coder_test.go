@@ -78,3 +78,17 @@ func FuzzEachValueHasOneEncoding(f *testing.F) {
 		}
 	})
 }
+
+func TestAVarintHasOneForm(t *testing.T) {
+	nine := "\xff\xff\xff\xff\xff\xff\xff\xff\xff"
+	for input, valid := range map[string]bool{
+		"\x00": true, "\x80\x01": true, nine + "\x01": true,
+		"": false, "\x80": false, "\x81\x00": false, nine + "\x02": false, nine + "\x81": false, nine + "\x81\x00": false,
+	} {
+		var n uint64
+		serialize := func(c *Coder) { c.Uvarint(&n) }
+		if Parse([]byte(input), serialize) != valid || valid && string(Append(nil, serialize)) != input {
+			t.Errorf("%x is read as %d", input, n)
+		}
+	}
+}

@@ -19,6 +19,10 @@ const (
 	gcStep       = 10 // each change stops the world, so small ones are not made
 	// heapTarget is how large garbage may make the heap. The guide asks for a machine with 8 GB.
 	heapTarget = 5_000_000_000
+	// Garbage may take the heap past smallHeap only at largeGCPercent. Such a heap has few pointers, and
+	// touching fresh memory costs more than collecting does.
+	smallHeap      = 512 << 20
+	largeGCPercent = 40
 )
 
 // TuneGC sets the garbage collector's percentage until ctx ends, unless GOGC does.
@@ -46,7 +50,8 @@ func tuneGC(ctx context.Context, usual int, target uint64) {
 			lastCycle = cycle
 			ceiling += gcStep
 		}
-		ceiling = min(ceiling, percentWithin(target, samples[1].Value.Uint64()))
+		live := samples[1].Value.Uint64()
+		ceiling = min(ceiling, percentWithin(target, live), max(percentWithin(smallHeap, live), largeGCPercent))
 		if percent := min(ceiling, gcPercent(usual, allPending.Load(), allConnections.Load())); percent != current {
 			current = percent
 			debug.SetGCPercent(percent)

@@ -2,7 +2,7 @@
 // use up a server's file descriptors or keep others out.
 //
 // A new connection is pending until its handler has authenticated it. When too many are pending,
-// the subnet with the most pending connections loses its oldest. So an attacker can neither block
+// the subnet with the most pending connections loses an old one. So an attacker can neither block
 // the port by connecting and sending nothing, nor evict others in mid-handshake by connecting fast.
 //
 // Handshakes cost CPU time, so connections are handled only at a set rate. When more come, they
@@ -16,8 +16,10 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +29,7 @@ type Limits struct {
 	Total           int           // connections, pending or authenticated
 	Timeout         time.Duration // how long a connection may stay pending
 	Rate            int           // connections a second that are handled; 2,000 if zero
+	Full            func()        // if set, is called for each connection that is refused because authenticated ones make up Total
 }
 
 // A Handler serves one connection, and calls markAuthenticated once it knows who is there. The
@@ -46,6 +49,10 @@ func Serve(ctx context.Context, l net.Listener, limits Limits, handle Handler, o
 	}
 }
 
+// acceptsPerTurn is how many callers are let in before all other ready work has the processor. Each step of the log
+// would otherwise wait behind thousands. It is above one, so that callers queue for [AwaitTurn], and not unseen in the kernel.
+const acceptsPerTurn = 16
+
 func (t *tracker) serve(ctx context.Context, l net.Listener, handle Handler, handlers *sync.WaitGroup) {
 	defer l.Close()
 	defer context.AfterFunc(ctx, func() { l.Close() })()
@@ -53,7 +60,7 @@ func (t *tracker) serve(ctx context.Context, l net.Listener, handle Handler, han
 	if chanListener, ok := l.(*ChanListener); ok {
 		weight = chanListener.Weight
 	}
-	for ctx.Err() == nil {
+	for accepted := 1; ctx.Err() == nil; accepted++ {
 		conn, err := l.Accept()
 		if err != nil {
 			// Out of file descriptors, most likely. The error may name an address, so it is dropped.
@@ -64,7 +71,9 @@ func (t *tracker) serve(ctx context.Context, l net.Listener, handle Handler, han
 		context.AfterFunc(ctx, func() { conn.Close() })
 		pending := &pendingConn{conn: conn, turns: t.turns, subnet: subnetOf(conn), weight: weight, cancel: cancel}
 		if !t.add(pending) {
-			cancel()
+			if cancel(); t.limits.Full != nil {
+				t.limits.Full()
+			}
 			continue
 		}
 		handlers.Go(func() {
@@ -72,12 +81,16 @@ func (t *tracker) serve(ctx context.Context, l net.Listener, handle Handler, han
 			endPending := func() { timer.Stop(); t.endPending(pending) }
 			ctx := context.WithValue(context.WithValue(ctx, subnetKey{}, pending.semaphore), pendingKey{}, pending)
 			if t.throttle.Wait(ctx) == nil {
+				pending.waited = time.Since(pending.acceptedAt)
 				handle(ctx, conn, endPending)
 			}
 			endPending()
 			cancel()
 			t.release()
 		})
+		if accepted%acceptsPerTurn == 0 {
+			runtime.Gosched()
+		}
 	}
 }
 
@@ -91,6 +104,26 @@ type pendingConn struct {
 	cancel    context.CancelFunc
 	semaphore chan struct{} // for throttles; shared with the other pending connections of its subnet
 	line      *line         // for turns; shared likewise
+	evictedAt *time.Time    // when the subnet last lost one; shared likewise, and guarded by the tracker's lock
+
+	tracker    *tracker
+	acceptedAt time.Time
+	waited     time.Duration // for its handler and its turn
+	hadTurn    atomic.Bool
+}
+
+// HeldUp reports whether a caller that has had its turn was hindered by a busy port. That is so if it waited for
+// longer than limit, if it took that long and packets to it were lost, or if it was only lucky not to be evicted.
+// A slow line is not enough, and nor is a flood from a few other subnets. The context is as for [AwaitTurn].
+func HeldUp(ctx context.Context, limit time.Duration) bool {
+	c := ctx.Value(pendingKey{}).(*pendingConn)
+	resent := false
+	if time.Since(c.acceptedAt) > limit {
+		_, resent = kernelView(c.conn)
+	}
+	c.tracker.mu.Lock()
+	defer c.tracker.mu.Unlock()
+	return c.waited > limit || resent || c.evictedAt.After(c.acceptedAt) || c.tracker.loneEvictedAt.After(c.acceptedAt)
 }
 
 // subnetOf returns the addresses that one subscriber is likely to have.
@@ -110,6 +143,7 @@ type tracker struct {
 	mu                   sync.Mutex
 	pending              map[netip.Prefix][]*pendingConn // oldest first
 	pendingWeight, total int
+	loneEvictedAt        time.Time // when a subnet last lost its only one, so that any might have
 }
 
 // add makes a new connection pending, evicting others if need be. It fails if authenticated
@@ -123,10 +157,11 @@ func (t *tracker) add(c *pendingConn) bool {
 	for t.pendingWeight+c.weight > t.limits.Unauthenticated && t.evict() {
 	}
 	if others := t.pending[c.subnet]; others != nil {
-		c.semaphore, c.line = others[0].semaphore, others[0].line
+		c.semaphore, c.line, c.evictedAt = others[0].semaphore, others[0].line, others[0].evictedAt
 	} else {
-		c.semaphore, c.line = make(chan struct{}, 1), newLine()
+		c.semaphore, c.line, c.evictedAt = make(chan struct{}, 1), newLine(), new(time.Time)
 	}
+	c.tracker, c.acceptedAt = t, time.Now()
 	t.pending[c.subnet] = append(t.pending[c.subnet], c)
 	t.pendingWeight += c.weight
 	t.total++
@@ -135,8 +170,10 @@ func (t *tracker) add(c *pendingConn) bool {
 	return true
 }
 
-// evict drops the oldest pending connection of the subnet that has the most, if any is pending. The
-// caller holds t.mu.
+// evict drops a pending connection of the subnet that has the most, if any is pending. The caller holds t.mu.
+//
+// It is the oldest that has had no turn. Turns go to the oldest too, so a full queue would otherwise drop every
+// handshake just after paying for it. But the younger half is safe, or callers could push it out by stopping halfway.
 func (t *tracker) evict() bool {
 	var largest []*pendingConn
 	for _, queue := range t.pending {
@@ -147,8 +184,12 @@ func (t *tracker) evict() bool {
 	if largest == nil {
 		return false
 	}
-	largest[0].cancel()
-	t.remove(largest[0])
+	c := largest[max(slices.IndexFunc(largest[:(len(largest)+1)/2], func(c *pendingConn) bool { return !c.hadTurn.Load() }), 0)]
+	if *c.evictedAt = time.Now(); len(largest) == 1 {
+		t.loneEvictedAt = *c.evictedAt
+	}
+	c.cancel()
+	t.remove(c)
 	return true
 }
 

@@ -45,5 +45,8 @@ func (l *ChanListener) Close() error {
 	return nil
 }
 
+// Closed returns a channel that is closed when the listener is.
+func (l *ChanListener) Closed() <-chan struct{} { return l.closed }
+
 // Addr implements [net.Listener]. A ChanListener has no address.
 func (l *ChanListener) Addr() net.Addr { return new(net.TCPAddr) }

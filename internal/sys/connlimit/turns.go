@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -49,11 +50,14 @@ var errHungUp = errors.New("the caller has hung up")
 // Call it once the caller's hello is there. Callers who were let in earlier could otherwise
 // hold their hellos back, and send them all at once.
 func AwaitTurn(ctx context.Context, rank Rank) error {
-	c := ctx.Value(pendingKey{}).(*pendingConn)
+	c, began := ctx.Value(pendingKey{}).(*pendingConn), time.Now()
 	return holding(ctx, []chan struct{}{c.line[rank], c.turns.line[rank], c.turns.semaphore}, func() error {
 		if hasHungUp(c.conn) {
 			return errHungUp
 		}
+		c.hadTurn.Store(true)
+		sinceHello, _ := kernelView(c.conn) // which includes the time in the kernel's own queue
+		c.waited = max(c.waited+time.Since(began), sinceHello)
 		// Everything that is ready to run goes first. That costs nothing while a core is idle.
 		runtime.Gosched()
 		return c.turns.limiter.Wait(ctx)

@@ -2,6 +2,7 @@ package connlimit
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,7 +11,7 @@ import (
 // read. Bytes in flight are not limited, so fast readers lose nothing.
 func LimitUnsent(l net.Listener) {
 	const maxUnsent = 128 << 10
-	if tcp, ok := l.(*net.TCPListener); ok {
+	if tcp, ok := l.(syscall.Conn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			// Accepted connections inherit the option. A kernel that lacks it keeps its own limit.
 			raw.Control(func(fd uintptr) {

@@ -1,7 +1,7 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is not mended yet.
 //
 // Package testing cannot take a failure back. So a marked test runs in a second process, and the
-// first reports the outcome. Each bug's name must be under "Known issues" in the README,
+// first reports the outcome. Each bug's name must be under "Known issues" in docs/known-issues.md,
 // or under "Limits" if it has no fix.
 package knownbug
 
@@ -58,7 +58,7 @@ func mark(t *testing.T, bug string, onPass func(format string, args ...any)) {
 	case err == nil && ended("SKIP"):
 		t.Skipf("KNOWN BUG %s: the test skipped itself\n%s", bug, quote(output))
 	case err == nil && ended("PASS"):
-		onPass("KNOWN BUG %s did not show. If it is mended, remove the mark, and its line in the README.", bug)
+		onPass("KNOWN BUG %s did not show. If it is mended, remove the mark, and its line in docs/known-issues.md.", bug)
 	default:
 		t.Fatalf("the test of %s came to no verdict: %v\n%s", bug, err, quote(output))
 	}

@@ -41,7 +41,7 @@ func TestVerdicts(t *testing.T) {
 }
 
 // Each line under "Known issues" ends with the bug's name, in backquotes and round brackets. One under "Limits" may.
-func TestTheReadmeListsExactlyTheMarkedBugs(t *testing.T) {
+func TestTheKnownIssuesListExactlyTheMarkedBugs(t *testing.T) {
 	const root = "../../.."
 	marked := map[string]string{}
 	marks := regexp.MustCompile(`knownbug\.Mark\w*\(\w+, "([^"]+)"\)`)
@@ -61,15 +61,15 @@ func TestTheReadmeListsExactlyTheMarkedBugs(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	readme, err := os.ReadFile(filepath.Join(root, "README.md"))
+	page, err := os.ReadFile(filepath.Join(root, "docs/known-issues.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	name := regexp.MustCompile("\\(`([a-z0-9-]+)`\\)$")
 	for _, heading := range []string{"Known issues", "Limits"} {
-		_, section, found := strings.Cut(string(readme), "\n## "+heading+"\n")
+		_, section, found := strings.Cut(string(page), "\n## "+heading+"\n")
 		if !found {
-			t.Fatalf("the README has no %q", heading)
+			t.Fatalf("docs/known-issues.md has no %q", heading)
 		}
 		section, _, _ = strings.Cut(section, "\n## ")
 		for line := range strings.SplitSeq(section, "\n") {
@@ -85,6 +85,6 @@ func TestTheReadmeListsExactlyTheMarkedBugs(t *testing.T) {
 		}
 	}
 	for bug, path := range marked {
-		t.Errorf("%s marks %s, which is not among the README's known issues or limits", path, bug)
+		t.Errorf("%s marks %s, which is not in docs/known-issues.md", path, bug)
 	}
 }

@@ -2,6 +2,7 @@ package spool
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"io"
 	"os"
@@ -48,21 +49,35 @@ func (s Salt) Cut(b []byte) (record []byte, ok bool) {
 
 // Section is Cut for a record at an offset of a file. It checks the record without loading it.
 func (s Salt) Section(file io.ReaderAt, offset int64) (record *io.SectionReader, ok bool) {
-	header, buffer := make([]byte, HeaderSize), make([]byte, 32<<10)
+	header := make([]byte, HeaderSize)
 	_, err := file.ReadAt(header, offset)
 	size, sum := framedSize(header)-HeaderSize, crc32.Update(uint32(s), castagnoli, header[:4])
 	if err != nil || sum != binary.BigEndian.Uint32(header[4:]) {
 		return nil, false
 	}
 	record = io.NewSectionReader(file, offset+HeaderSize, size)
-	for at := int64(0); at < size; at += int64(len(buffer)) {
+	sum, err = update(sum, record)
+	return record, err == nil && sum == binary.BigEndian.Uint32(header[8:])
+}
+
+// WriteHeader writes the header of a record that is too large to load.
+func (s Salt) WriteHeader(w io.Writer, record *io.SectionReader) error {
+	header := binary.BigEndian.AppendUint32(nil, uint32(record.Size()))
+	first := crc32.Update(uint32(s), castagnoli, header)
+	second, readErr := update(first, record)
+	_, err := w.Write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(header, first), second))
+	return errors.Join(readErr, err)
+}
+
+// update adds a record's bytes to a checksum.
+func update(sum uint32, record *io.SectionReader) (_ uint32, err error) {
+	buffer := make([]byte, 32<<10)
+	for at, size := int64(0), record.Size(); at < size && err == nil; at += int64(len(buffer)) {
 		piece := buffer[:min(int64(len(buffer)), size-at)]
-		if read, _ := record.ReadAt(piece, at); read < len(piece) {
-			return nil, false
-		}
+		_, err = io.ReadFull(io.NewSectionReader(record, at, size), piece)
 		sum = crc32.Update(sum, castagnoli, piece)
 	}
-	return record, sum == binary.BigEndian.Uint32(header[8:])
+	return sum, err
 }
 
 func framedSize(header []byte) int64 { return HeaderSize + int64(binary.BigEndian.Uint32(header)) }

@@ -53,7 +53,9 @@ func Open(path string, secret []byte) (s *Spool, records [][]byte, corruptRanges
 		corruptRanges = max(1, corruptRanges)
 	}
 	if corruptRanges > 0 {
-		if err := durable.WriteFile(path, salt.Frame(nil, records...)); err != nil {
+		mended := salt.Frame(nil, records...)
+		defer clear(mended)
+		if err := durable.Shred(path, func() error { return durable.WriteFile(path, mended) }); err != nil {
 			return nil, nil, corruptRanges, err
 		}
 	}
@@ -95,6 +97,7 @@ func size(records [][]byte) (n int64) {
 // nil. After an error it may be called again, and writes to the same place.
 func (s *Spool) Append(records ...[]byte) error {
 	data := s.salt.Frame(make([]byte, 0, size(records)), records...)
+	defer clear(data) // it may hold roots
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Every time, because whoever makes room on a full disk may delete the folder.

@@ -34,17 +34,19 @@ func TestInBrowsers(t *testing.T) {
 	t.Parallel()
 	r := newTestFederation(t, 3*time.Second)
 	for name, test := range map[string]func(*testing.T, *testFederation){
-		"from the link to the bulletin": fromLinkToBulletin,
-		"a newsroom's page has guards":  guards,
-		"closing too soon":              closingTooSoon,
-		"a damaged queue":               damagedQueue,
-		"two tabs":                      twoTabs,
-		"a passphrase":                  passphrase,
-		"links that do not work":        badLinks,
-		"a link to another federation":  foreignLink,
-		"nothing before the press":      nothingBeforeThePress,
-		"browsers that will not do":     unfitBrowsers,
-		"firefox":                       inFirefox,
+		"from the link to the bulletin":  fromLinkToBulletin,
+		"a newsroom's page has guards":   guards,
+		"closing too soon":               closingTooSoon,
+		"a damaged queue":                damagedQueue,
+		"two tabs":                       twoTabs,
+		"a passphrase":                   passphrase,
+		"links that do not work":         badLinks,
+		"a link to another federation":   foreignLink,
+		"nothing before the press":       nothingBeforeThePress,
+		"browsers that will not do":      unfitBrowsers,
+		"firefox":                        inFirefox,
+		"at a door":                      atADoor,
+		"a spent invitation from a door": aSpentInvitationFromADoor,
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); test(t, r) })
 	}
@@ -57,7 +59,6 @@ func fromLinkToBulletin(t *testing.T, r *testFederation) {
 	defer arrive()
 	p.open(link)
 	p.sees("Loading Lanternwall")
-	p.sees("Whoever serves this page")
 	eval[bool](p, `globalThis.shares = [], bar = document.querySelector("progress");
 		!new MutationObserver(() => shares.push(bar.position)).observe(bar, {attributeFilter: ["value"]})`)
 	browsertest.Screenshots(t, p.tab, "browser-loading")
@@ -68,6 +69,7 @@ func fromLinkToBulletin(t *testing.T, r *testFederation) {
 		t.Errorf("the progress bar showed %v", shares)
 	}
 	p.sees("Whoever serves this page")
+	p.await(folder + `.then((sizes) => sizes["changes.0"] > 0 && sizes["server-keys.0"] > 0)`) // the last files to be written, with or without a post
 	sizes := eval[map[string]int](p, folder)
 	p.post("from a phone")
 	p.reads("from a phone")

@@ -18,7 +18,10 @@ const (
 )
 
 // A Program is the client as WebAssembly, with the script by which Go runs it.
-type Program struct{ Wasm, Glue []byte }
+type Program struct {
+	Wasm, Glue []byte
+	Brotli     []byte // Wasm compressed, or nil
+}
 
 // Build compiles the client. The same source and version of Go give the same
 // bytes, on any machine.
@@ -58,7 +61,7 @@ func FindSource(ctx context.Context) (string, error) {
 			return dir, nil
 		}
 	}
-	return "", errors.New("building the client for browsers takes Go and Lanternwall's source: run this in a copy of the repository")
+	return "", errors.New("this program was built without the client for browsers: use a release, or run this in a copy of the repository, with Go")
 }
 
 func runGo(ctx context.Context, dir string, args ...string) (string, error) {

@@ -44,7 +44,11 @@ func newTestFederation(t *testing.T, period time.Duration) *testFederation {
 		t.Skip("it runs seven servers and a browser")
 	}
 	go program()
-	r := &testFederation{Net: localnettest.Start(t, federation.Federation{Period: period, Capacity: 20, MinCrowd: 2})}
+	rules := federation.Federation{Period: period, Capacity: 20, MinCrowd: 2}
+	if rules.Long() {
+		rules.Tables = federation.Whole // whose clients stay connected, however long the round
+	}
+	r := &testFederation{Net: localnettest.Start(t, rules)}
 	r.page = host(t, r.Federation, r.Federation.Newsrooms[0], browser.Options{Unguarded: true})
 	var cover sync.WaitGroup
 	t.Cleanup(cover.Wait)

@@ -2,13 +2,19 @@ package browser_test
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
+	"maps"
+	"net"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -18,6 +24,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
+	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 )
 
 // A firefox is driven by WebDriver BiDi.
@@ -26,20 +33,36 @@ type firefox struct {
 	socket *websocket.Conn
 	tab    string
 	calls  int
+
+	process *os.Process
+	quit    func()
 }
 
-func startFirefox(t *testing.T) *firefox {
-	path := os.Getenv("LANTERNWALL_FIREFOX")
-	if path == "" {
-		t.Skip("set LANTERNWALL_FIREFOX=firefox-esr to run this")
+// startFirefox starts Firefox with its profile in home, and more preferences. All its traffic goes through the proxy.
+func startFirefox(t *testing.T, home string, proxy *httptest.Server, more object) *firefox {
+	path, err := exec.LookPath(cmp.Or(os.Getenv("LANTERNWALL_FIREFOX"), "firefox-esr"))
+	if err != nil {
+		browsertest.Missing(t, "Firefox ESR")
 	}
-	home := t.TempDir()
-	cmd := exec.Command(path, "--headless", "--no-remote", "--profile", home, "--remote-debugging-port", "0")
+	port := proxy.Listener.Addr().(*net.TCPAddr).Port
+	preferences := object{
+		"network.proxy.type": 1, "network.proxy.allow_hijacking_localhost": true, "network.proxy.failover_direct": false,
+		"network.proxy.allow_bypass": false,
+		"network.proxy.http":         "127.0.0.1", "network.proxy.http_port": port, "network.proxy.ssl": "127.0.0.1", "network.proxy.ssl_port": port,
+	}
+	maps.Copy(preferences, more)
+	var script []byte
+	for name, value := range preferences {
+		script = fmt.Appendf(script, "user_pref(%q, %s);\n", name, must.Get(json.Marshal(value)))
+	}
+	must.Get(0, os.WriteFile(filepath.Join(home, "user.js"), script, 0o600))
+	cmd := exec.Command(path, "--headless", "--no-remote", "--profile", home, "--remote-debugging-port", "0", "--remote-allow-system-access")
 	cmd.Env = append(os.Environ(), "HOME="+home)
 	said := must.Get(cmd.StderrPipe())
 	must.Get(0, cmd.Start())
-	t.Cleanup(func() { cmd.Process.Signal(syscall.SIGTERM); cmd.Wait(); time.Sleep(time.Second) }) // for its children to leave the profile
-	f := &firefox{t: t}
+	f := &firefox{t: t, process: cmd.Process}
+	f.quit = sync.OnceFunc(func() { cmd.Process.Signal(syscall.SIGTERM); cmd.Wait(); time.Sleep(time.Second) }) // for its children to leave the profile
+	t.Cleanup(f.quit)
 	for lines := bufio.NewScanner(said); f.socket == nil; {
 		if !lines.Scan() {
 			t.Fatal("Firefox did not start")
@@ -90,13 +113,17 @@ func (f *firefox) await(expression string) {
 }
 
 func inFirefox(t *testing.T, r *testFederation) {
-	f := startFirefox(t)
+	proxy := httptest.NewServer(new(network))
+	t.Cleanup(proxy.Close)
+	f := startFirefox(t, t.TempDir(), proxy, nil)
 	f.call("browsingContext.navigate", object{"context": f.tab, "url": r.link(), "wait": "complete"}, nil)
+	f.await(`!document.getElementById("begin").hidden`)
 	f.eval(`document.getElementById("begin").click()`)
 	for _, text := range []string{"from Firefox", "from Firefox, reloaded"} {
 		f.await(chromium.Connected + `.then((is) => is && document.querySelector("#crowd").textContent > 0)`)
 		f.eval(`{ const $ = (id) => document.getElementById(id);
-			$("text").value = "` + text + `"; $("text").dispatchEvent(new Event("input")); $("send").click(); $("yes").click(); }`)
+			$("text").value = "` + text + `"; $("text").dispatchEvent(new Event("input")); $("send").click(); }`)
+		f.await(`!$("#ask").hidden && !$("#yes").click()`)
 		f.await(`document.querySelector("#rounds").textContent.includes("` + text + `")`)
 		if r.published(t, text, 0)[text] != 1 {
 			t.Errorf("%q was not published once", text)

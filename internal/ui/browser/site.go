@@ -51,6 +51,8 @@ const (
 type Site struct {
 	Files   map[string][]byte // by path, with no slash in front
 	Headers map[string]string // for every file, but see wasmHeaders
+
+	brotli []byte // as in the Program
 }
 
 // Options change a site.
@@ -59,12 +61,18 @@ type Options struct {
 	// It is off because such a post can point to its sender, and it saves only a wait, which was not
 	// measured. Never set it for a real newsroom. See "The two waits" in journal/outbox.md.
 	Unguarded bool
+	// Door is the address, with a slash at its end, of a door that does not serve the site itself.
+	Door string
+	// Light makes members who are sent no posts, which saves 300 MB a day at a thousand posts a round. It is
+	// off because such a source must visit the bulletin to read it. Set it for people with little data. See
+	// "What a client receives" in journal/outbox.md.
+	Light bool
 }
 
 // NewSite returns the site of one newsroom in one federation. Only its first page and its policy
 // depend on the newsroom and the federation.
 func NewSite(p *Program, fed *federation.Federation, newsroom federation.Newsroom, o Options) *Site {
-	pagePolicy := policy(fed)
+	pagePolicy := Policy(fed, o.Door)
 	// The small files are never cached: that would show the network who has been here before.
 	s := &Site{
 		Files: map[string][]byte{wasmFile: p.Wasm, "wasm_exec.js": p.Glue},
@@ -76,9 +84,10 @@ func NewSite(p *Program, fed *federation.Federation, newsroom federation.Newsroo
 			"Referrer-Policy":              "no-referrer",
 			"X-Content-Type-Options":       "nosniff",
 		},
+		brotli: p.Brotli,
 	}
 	placeholders := strings.NewReplacer("{{policy}}", pagePolicy, "{{size}}", strconv.Itoa(len(p.Wasm)),
-		"{{godebug}}", submission.EraseGODEBUG,
+		"{{godebug}}", submission.EraseGODEBUG, "{{door}}", html.EscapeString(o.Door), "{{light}}", strconv.FormatBool(o.Light),
 		"{{federation}}", fmt.Sprintf("%x", fed.ID()), "{{unguarded}}", strconv.FormatBool(o.Unguarded),
 		"{{newsroom}}", fmt.Sprintf("%x", newsroom.Key), "{{name}}", html.EscapeString(newsroom.Name))
 	for _, files := range []fs.FS{page.Assets, must.Get(fs.Sub(assets, "assets"))} {
@@ -117,14 +126,17 @@ func CheckServers(fed *federation.Federation) (warning string, err error) {
 	return warning, nil
 }
 
-// policy lets the page load only its own files, and reach only two paths of the federation's servers.
-func policy(fed *federation.Federation) string {
+// Policy lets the page load only its own files, and reach only two paths of each server and of the door, if there is one.
+func Policy(fed *federation.Federation, door string) string {
 	sources := "'self'"
+	if door != "" {
+		sources += " " + door + "door.json " + door + "invitation"
+	}
 	for _, server := range fed.Servers {
 		sources += " " + server.URL + "/federation.toml " + server.URL + tunnel.Path
 	}
 	return "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; worker-src 'self'; " +
-		"style-src 'self'; img-src 'self'; connect-src " + sources + "; base-uri 'none'; form-action 'none'"
+		"style-src 'self'; img-src 'self'; manifest-src 'self'; connect-src " + sources + "; base-uri 'none'; form-action 'none'"
 }
 
 // manifest has the form of WEBCAT's schema 1, unsigned: signing is the newsroom's part.
@@ -151,7 +163,9 @@ func (s *Site) manifest() []byte {
 // Every user can read the files and enter their folders, whatever the umask.
 func (s *Site) Write(dir string) error {
 	files := maps.Clone(s.Files)
-	files[wasmFile+".br"], files[NginxFile] = compress(s.Files[wasmFile]), s.nginx()
+	program := Program{Wasm: s.Files[wasmFile], Brotli: s.brotli}
+	program.Compress()
+	files[wasmFile+".br"], files[NginxFile] = program.Brotli, s.nginx()
 	for _, folder := range []string{".", path.Dir(path.Dir(ManifestFile)), path.Dir(ManifestFile)} {
 		if err := makePublicDir(filepath.Join(dir, folder)); err != nil {
 			return err
@@ -188,7 +202,8 @@ func (s *Site) nginx() []byte {
 	return fmt.Appendf(nil, `# Include this in the server block whose root is this folder.
 %s
 
-types { text/html html; text/javascript js; text/css css; image/svg+xml svg; application/json json; application/wasm wasm br; }
+types { text/html html; text/javascript js; text/css css; image/svg+xml svg; image/png png;
+    application/json json; application/manifest+json webmanifest; application/wasm wasm br; }
 gzip on;
 gzip_comp_level 9;
 gzip_types text/javascript text/css;

@@ -5,6 +5,8 @@
 const $ = (selector, within = document) => within.querySelector(selector);
 const maxBytes = 160, levels = [100, 1000, 10000, 0], postsAtOnce = 100, keptPosts = 25000;
 
+const pause = globalThis.lanternwall?.pause; // only in an extension, whose client outlasts the page
+
 let state = null, stopped = false, sending = false, error = "";
 let draft = null; // what the client last made of the typed text
 let rounds = [], nextRound = 0, postsShown = postsAtOnce, searchWords = [];
@@ -30,10 +32,10 @@ async function order(target, body) {
   }
 }
 
-// In a browser the client ends with its tab, and what it has not saved is lost. The program runs on.
+// In a browser the client ends with its tab, and what it has not saved is lost. The program and an extension run on.
 function leavingLoses() {
   if (!state || stopped) return false;
-  return ordersOut > 0 || state.browser && (state.version < orderedAt || state.posts.some((post) => post.unsaved));
+  return ordersOut > 0 || state.browser && !pause && (state.version < orderedAt || state.posts.some((post) => post.unsaved));
 }
 
 // Words.
@@ -43,7 +45,10 @@ let language = [new URLSearchParams(location.search).get("lang"), ...navigator.l
   .map((tag) => languages.find((l) => l.code === tag?.split("-")[0])).find(Boolean);
 
 const number = (n, options) => n.toLocaleString(language.code, options);
-const say = (name, ...values) => language.words[name].replace(/\{(\d)\}/g, (_, i) => values[i]);
+const when = (time) => new Date(time).toLocaleString(language.code, { dateStyle: "medium", timeStyle: "short" });
+// With long rounds nobody stays connected, so some sentences have another form.
+const sentence = (name) => state?.visit && language.words[`long.${name}`] || language.words[name];
+const say = (name, ...values) => sentence(name).replace(/\{(\d)\}/g, (_, i) => values[i]);
 
 // A screen reader speaks a status again whenever it is set.
 function setText(element, text) {
@@ -56,7 +61,7 @@ function element(tag, className, textContent) {
 
 function translate() {
   Object.assign(document.documentElement, { lang: language.code, dir: language.dir });
-  for (const e of document.querySelectorAll("[data-say]")) setText(e, say(e.dataset.say));
+  for (const e of document.querySelectorAll("[data-say]")) setText(e, say(pause && e.dataset.extensionSay || e.dataset.say));
   $("#language").ariaLabel = say("language");
   $("#unchecked").hidden = language.checked;
   levels.forEach((n, i) => setText($("#least").options[i], n ? number(n) : say("ask.any")));
@@ -155,7 +160,15 @@ function sendAgain(item) {
 // A post's text goes once it has ended, so its entry needs a name. A number or a time would say more than these random letters.
 const nameOf = (post) => post.id.replace(/[\dAEIOU]/g, "").slice(0, 3);
 
+// This names a whole round, and never the time left to it: whoever hurried back would stand out.
+function sayWhen(post) {
+  const begins = state.deadline + (post.hold === "newcomer" ? state.newcomer : 0);
+  return say("visit.when", when(begins + 60000), when(begins + state.period));
+}
+
 function sayStep(post, step, ended) {
+  if (state.deadline && ["queued", "retry", "released"].includes(step)) return `${say(`step.${step}`)} ${sayWhen(post)}`;
+  if (state.visit === "entered" && ["sent", "saved"].includes(step)) return say("visit.saved", when(state.deadline));
   if (step === "cancelled" && post.copied) return say("step.cancelledhere");
   return say(ended && post.earlier ? `step.${step}earlier` : `step.${step}`);
 }
@@ -164,8 +177,9 @@ function sayHold(post) {
   if (post.hold === "erasing" && post.earlier) return say("hold.erasingearlier");
   // The seconds go down in tens, because a screen reader speaks each change.
   const figures = { crowd: post.least, newcomer: Math.ceil(state.newcomer / 60000), found: Math.ceil(state.grace / 10000) * 10 };
-  const sentence = say(`hold.${post.hold}`, number(figures[post.hold] ?? 0));
-  return post.hold === "found" && post.earlier && state.interrupted ? `${sentence} ${say("hold.interrupted")}` : sentence;
+  const said = say(`hold.${post.hold}`, number(figures[post.hold] ?? 0));
+  if (state.deadline && ["crowd", "newcomer"].includes(post.hold)) return `${said} ${sayWhen(post)}`;
+  return post.hold === "found" && post.earlier && state.interrupted ? `${said} ${say("hold.interrupted")}` : said;
 }
 
 function showPosts() {
@@ -228,8 +242,7 @@ function showRounds() {
 
 function showRound(round, posts) {
   const section = element("section", "", "");
-  const time = new Date(round.closed).toLocaleString(language.code, { dateStyle: "medium", timeStyle: "short" });
-  section.append(element("h3", "", `${say("round", round.number)} · ${time}`));
+  section.append(element("h3", "", `${say("round", round.number)} · ${when(round.closed)}`));
   const list = section.appendChild(element("ul", "posts", ""));
   for (const text of posts) {
     const paragraph = text ? element("p", "post", text) : element("p", "muted", say("read.withheld"));
@@ -254,6 +267,10 @@ async function fetchRounds() {
 
 // It has no timer of its own, so that a post's news is drawn only in a frame that is drawn anyway.
 function showCountdown() {
+  if (state.visit) {
+    const [unit, length] = state.period < 36e5 ? ["minute", 6e4] : ["hour", 36e5];
+    return setText($("#countdown"), number(state.period / length, { style: "unit", unit, maximumFractionDigits: 1 }));
+  }
   const seconds = Math.max(Math.floor(state.cutOffIn / 1000), 0);
   setText($("#countdown"), state.cutOffIn && !stopped ? number(seconds, { style: "unit", unit: "second" }) : "–");
 }
@@ -272,6 +289,10 @@ function show() {
   $("main").hidden = !state && !stopped;
   if (!state) return;
 
+  const visit = state.visit ? [say(`visit.${state.deadline ? state.visit : "entering"}`)] : [];
+  if (state.deadline) visit.push(say("visit.next", when(state.deadline + 60000), when(state.deadline + state.period)));
+  showNotices($("#visit"), visit);
+
   const warnings = [];
   if (state.crowd !== null && state.crowd < levels[0]) warnings.push(say("warn.crowd", number(state.crowd)));
   if (state.copied) warnings.push(say("warn.copied"));
@@ -281,6 +302,7 @@ function show() {
   setText($("#name"), state.name);
   setText($("#crowd"), state.crowd === null ? "–" : number(state.crowd));
   setText($("#data"), state.perDay ? number(Math.ceil(state.perDay / 1e6), { style: "unit", unit: "megabyte" }) : "–");
+  setText($("#used"), number(state.used / 1e6, { style: "unit", unit: "megabyte", maximumFractionDigits: state.used < 1e6 ? 2 : 0 }));
   $("#browser").hidden = $("#host").hidden = !state.browser;
   $("#bulletin").hidden = !state.reads;
   $("#search").disabled = stopped;
@@ -294,9 +316,11 @@ const redrawAll = () => document.body.classList.toggle("odd");
 
 async function pollState() {
   for (let fetched = -1, filled = 0; ;) {
+    const wasLong = Boolean(state?.visit);
     state = await callAPI(`state?since=${stopped ? 0 : state?.version ?? 0}`);
     stopped = false;
-    show();
+    if (Boolean(state.visit) === wasLong) show();
+    else translate();
     redrawAll();
     if (state.filled !== filled) [filled, fetched, nextRound, rounds.length] = [state.filled, -1, 0, 0];
     if (state.reads && state.next !== fetched) {
@@ -339,6 +363,8 @@ $("#yes").addEventListener("click", publish);
 $("#no").addEventListener("click", goBack);
 $("#search").addEventListener("input", () => search().catch(() => {}));
 $("#more").addEventListener("click", () => { postsShown += postsAtOnce; showRounds(); });
+$("#pausing").hidden = !pause;
+$("#pause").addEventListener("click", () => pause());
 addEventListener("beforeunload", (event) => leavingLoses() && event.preventDefault());
 translate();
 keepInTouch();

@@ -112,7 +112,7 @@ func TestOnlyTheOwnerGetsIn(t *testing.T) {
 func TestAPostOfOnlySpacesIsRefused(t *testing.T) {
 	_, address, _ := offline(t, client.Config{})
 	for text, refused := range map[string]bool{" ": true, "\t\r\n": true, "\u00a0\u3000": true, " a ": false} {
-		err := (&apiClient{t.Context(), &http.Transport{DisableKeepAlives: true}, address}).call(http.MethodPost, "posts", text, new(any))
+		err := (&apiClient{t.Context(), &http.Transport{DisableKeepAlives: true}, address, false}).call(http.MethodPost, "posts", text, new(any))
 		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "only spaces") {
 			t.Errorf("%q: %v", text, err)
 		}

@@ -30,6 +30,7 @@ type Request struct {
 
 	Cancel   <-chan struct{} // closing it cancels the post, if there is still time
 	Progress func(string)    // is told each step, in a sentence
+	OnScreen bool            // Progress is not logged, so it may be told how long the newcomer's wait lasts
 }
 
 // ErrCancelled is returned by [Post] for a post that was cancelled in time.
@@ -51,6 +52,7 @@ func Post(ctx context.Context, r Request) error {
 		return err
 	}
 	defer c.transport.CloseIdleConnections()
+	c.onScreen = r.OnScreen
 	guards := url.Values{"tell": {""}}
 	if r.Crowd != nil {
 		guards.Set("crowd", fmt.Sprint(*r.Crowd))
@@ -184,7 +186,7 @@ var stepTexts = map[client.Kind]string{
 }
 
 var holdTexts = map[view.Hold]string{
-	view.Found:       "held for two rounds after a start or a sleep, so that you can cancel it",
+	view.Found:       "held for a short time after a start or a sleep, so that you can cancel it",
 	view.SmallCrowd:  "held until the crowd is large enough",
 	view.Newcomer:    "held for a random time, because the client has only just started",
 	view.Offline:     "held for a random number of rounds, which starts only once the client is in one",
@@ -242,6 +244,8 @@ func (c *apiClient) watch(
 			}
 			if p.Hold != hold && p.Hold == view.Erasing && p.Earlier {
 				progress("it will not be published from here: leave the client running until it has erased the text")
+			} else if p.Hold != hold && p.Hold == view.Newcomer && c.onScreen {
+				progress(fmt.Sprintf("%s: about %d min", holdTexts[p.Hold], minutesLeft(s)))
 			} else if p.Hold != hold && p.Hold != "" {
 				progress(holdTexts[p.Hold])
 			}
@@ -263,6 +267,7 @@ type apiClient struct {
 	ctx       context.Context
 	transport *http.Transport
 	base      string
+	onScreen  bool // as in [Request]
 }
 
 // connect finds the folder's page. A client that crashed leaves its address behind,
@@ -275,7 +280,7 @@ func connect(ctx context.Context, dir string) (*apiClient, error) {
 	if err != nil {
 		return nil, none
 	}
-	c := &apiClient{ctx, new(http.Transport), u.String()} // which, unlike the default, uses no proxy
+	c := &apiClient{ctx: ctx, transport: new(http.Transport), base: u.String()} // which, unlike the default, uses no proxy
 	challenge := rand.Text()
 	_, answer := c.fetch(http.MethodGet, "http://"+u.Host+"/proof?"+challenge, "")
 	if !hmac.Equal(answer, []byte(proof(strings.Trim(u.Path, "/"), u.Host, challenge))) {

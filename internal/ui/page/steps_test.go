@@ -41,7 +41,7 @@ func TestAPostThatIsRetriedForWeeksIsStillWatched(t *testing.T) {
 		return net.Dial("tcp", server.Listener.Addr().String())
 	}}
 	defer transport.CloseIdleConnections()
-	c := &apiClient{t.Context(), transport, "http://page/secret/"}
+	c := &apiClient{t.Context(), transport, "http://page/secret/", false}
 	var s view.State
 	check(t, c.call(http.MethodGet, "state", "", &s))
 	var said []string

@@ -1,8 +1,6 @@
 package web
 
 import (
-	"encoding/base64"
-	"encoding/xml"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,6 +9,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lanternwall/lanternwall/internal/ui/atom"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -18,40 +17,6 @@ import (
 // The feed has one entry for each round with posts. An entry for each post would mean thousands
 // a round. Links are relative, because a mirror does not know its own address, and the Host header
 // cannot be trusted.
-
-type atomFeed struct {
-	XMLName xml.Name    `xml:"http://www.w3.org/2005/Atom feed"`
-	ID      string      `xml:"id"`
-	Title   string      `xml:"title"`
-	Updated time.Time   `xml:"updated"`
-	Author  string      `xml:"author>name"`
-	Links   []atomLink  `xml:"link"`
-	Entries []atomEntry `xml:"entry"`
-}
-
-type atomLink struct {
-	Rel  string `xml:"rel,attr"`
-	Href string `xml:"href,attr"`
-}
-
-type atomEntry struct {
-	ID      string      `xml:"id"`
-	Title   string      `xml:"title"`
-	Updated time.Time   `xml:"updated"`
-	Link    atomLink    `xml:"link"`
-	Content atomContent `xml:"content"`
-}
-
-type atomContent struct {
-	Type string `xml:"type,attr"`
-	HTML string `xml:",chardata"`
-}
-
-// hashURI returns the RFC 6920 URI of a hash. As an identifier it is the same on
-// every server, so a subscriber can move without seeing old rounds again.
-func hashURI(hash [32]byte) string {
-	return "ni:///sha-256;" + base64.RawURLEncoding.EncodeToString(hash[:])
-}
 
 const (
 	swollenSize = 2 * record.MaxText // a post is swollen if its escaped size is more
@@ -92,10 +57,7 @@ func (s *site) feed(*http.Request) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	feed := atomFeed{
-		ID: hashURI(s.fed().ID()), Title: s.fed().Name, Author: "Anonymous", Updated: time.Unix(0, 0).UTC(),
-		Links: []atomLink{{"self", "/feed.atom"}, {"alternate", "/"}},
-	}
+	feed := atom.New(s.fed().ID(), s.fed().Name, "/feed.atom", "/")
 	room := maxSwollen
 	for _, c := range withPosts(items) {
 		c.leaveOutSwollen(&room)
@@ -112,18 +74,12 @@ func (s *site) feed(*http.Request) (reply, error) {
 		if at := s.archive.Rewritten(c.Number); !at.IsZero() {
 			updated = later(at, c.Closed.Add(time.Second))
 		}
-		feed.Updated = later(feed.Updated, updated)
-		feed.Entries = append(feed.Entries, atomEntry{
-			ID:      hashURI(tlog.RecordHash(leaf)),
-			Title:   english.Say("round", c.Number) + ": " + english.Say("site.postcount", english.formatNumber(c.Posts)),
-			Updated: updated,
-			Link:    atomLink{"alternate", fmt.Sprintf("/round/%d", c.Number)},
-			Content: atomContent{"html", html.String()},
-		})
+		title := english.Say("round", c.Number) + ": " + english.Say("site.postcount", english.formatNumber(c.Posts))
+		feed.Add(tlog.RecordHash(leaf), title, updated, fmt.Sprintf("/round/%d", c.Number), html.String())
 	}
 	if s.archive.Revision() != revision {
 		return reply{}, errBusy // an entry might have its old text and its new time
 	}
-	b, err := xml.MarshalIndent(feed, "", " ")
-	return newReply("application/atom+xml; charset=utf-8", "public, max-age=15", append([]byte(xml.Header), b...)), err
+	b, err := feed.Marshal()
+	return newReply(atom.ContentType, "public, max-age=15", b), err
 }

@@ -83,6 +83,7 @@ func newLocale(l *words.Language, chosenLanguage string) *locale {
 var reasons = map[record.Outcome]string{
 	record.Opening: "site.why.opening", record.TooFew: "site.why.few", record.Overfull: "site.why.full",
 	record.GaveUp: "site.why.slow", record.Stalled: "site.why.stalled", record.Voided: "site.why.voided",
+	record.RootsLost: "site.why.lost",
 }
 
 // localeFor goes by the address, or else by the browser's list, which is in order of preference.
@@ -134,6 +135,18 @@ type page struct {
 	From    int // the first post of the page that this one links to, or 0 for the round's first page
 
 	Message string
+}
+
+// NewsroomNames are shown as text, and never as links. Readers who were used to following a link
+// from here would follow a lying server's, to a page that reads their post.
+func (p page) NewsroomNames() (names []string) {
+	if p.Newsrooms != nil {
+		return p.Newsrooms()
+	}
+	for _, n := range p.Federation.Newsrooms {
+		names = append(names, n.Name)
+	}
+	return names
 }
 
 // A translation is the same page in one of the languages.

@@ -69,7 +69,7 @@ func TestNoPageIsMadeFromACorruptArchive(t *testing.T) {
 		path      string
 		reads     int
 		malformed bool
-	}{{"/", 0, false}, {"/", 1, false}, {"/", 0, true}, {"/feed.atom", 0, false}, {"/search?q=one", 0, false}} {
+	}{{"/", 0, false}, {"/", 1, false}, {"/", 2, false}, {"/", 0, true}, {"/feed.atom", 0, false}, {"/search?q=one", 0, false}} {
 		f.handler = Handler(f.current, failingSource{f.archive, &test.reads, test.malformed}, Options{})
 		if w := f.get(test.path); w.Code != http.StatusInternalServerError {
 			t.Errorf("%+v: status %d", test, w.Code)

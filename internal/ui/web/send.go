@@ -80,7 +80,13 @@ func (res response) send(w http.ResponseWriter, r *http.Request) {
 	defer res.release()
 	// If a deadline cannot be set, the server's own will do.
 	control := http.NewResponseController(w)
-	defer context.AfterFunc(res.dropped, func() { control.SetWriteDeadline(time.Now()) })()
+	cut := make(chan struct{})
+	stop := context.AfterFunc(res.dropped, func() { control.SetWriteDeadline(time.Now()); close(cut) })
+	defer func() {
+		if !stop() {
+			<-cut // under HTTP/2, which fronts use, a deadline that is set after the handler's end panics
+		}
+	}()
 	w.Header().Set("Cache-Control", res.cache)
 	if res.contentType == htmlType {
 		w.Header().Set("Vary", "Accept-Language")

@@ -14,10 +14,12 @@ type scanLimits struct {
 	posts    int // in those rounds, stopping after the round that reaches this
 	shown    int // of those posts, likewise
 	perRound int // posts shown of one round
+
+	sampled bool // a round is sampled even if all its posts fit, so that nobody can put one first
 }
 
 var (
-	frontLimits  = scanLimits{leaves: 480, opened: 12, posts: 15_000, shown: 100, perRound: 25}
+	frontLimits  = scanLimits{leaves: 480, opened: 12, posts: 15_000, shown: 100, perRound: 25, sampled: true}
 	feedLimits   = scanLimits{leaves: 2880, opened: 100, posts: 5_000, shown: 5_000, perRound: 2_000}
 	searchLimits = scanLimits{leaves: 2880, opened: 500, posts: 50_000, shown: 100, perRound: 100}
 )
@@ -44,16 +46,25 @@ func matchAll(int, []byte) bool { return true }
 
 // item reads round n, and keeps up to limit of the posts that match.
 func (s *site) item(n uint64, match matcher, limit int) (timelineItem, error) {
-	c := timelineItem{First: n}
-	r, err := s.round(n, func(number int, post storedPost) {
+	var shown []numberedPost
+	more := 0
+	c, err := s.scanItem(n, func(number int, post storedPost) {
 		switch {
 		case !match(number, post.text):
-		case len(c.Shown) < limit:
-			c.Shown = append(c.Shown, numberedPost{n, number, post.forPage()})
+		case len(shown) < limit:
+			shown = append(shown, numberedPost{n, number, post.forPage()})
 		default:
-			c.More++
+			more++
 		}
 	})
+	c.Shown, c.More = shown, more
+	return c, err
+}
+
+// scanItem reads round n, and leaves its posts to visit.
+func (s *site) scanItem(n uint64, visit postVisitor) (timelineItem, error) {
+	c := timelineItem{First: n}
+	r, err := s.round(n, visit)
 	if err != nil {
 		return timelineItem{}, err
 	}
@@ -99,7 +110,11 @@ func (s *site) timeline(
 		last := len(items) - 1
 		switch {
 		case summary.Posts > 0:
-			c, err := s.item(summary.Number, match, limit.perRound)
+			read := s.item
+			if limit.sampled || summary.Posts > limit.perRound {
+				read = s.sample
+			}
+			c, err := read(summary.Number, match, limit.perRound)
 			if err != nil {
 				return nil, 0, err
 			}

@@ -64,6 +64,9 @@ type Options struct {
 	// (journal/records.md). Turn it on to reach more readers, a gain that was not measured.
 	AllowIndexing bool // search engines may index the site
 
+	// Newsrooms, if set, names those that can invite people now. Otherwise the site names the founding ones.
+	Newsrooms func() []string
+
 	// Confirm, if set, returns nil once the archive is known to have every round that was published before
 	// the call. Without that the site calls nothing the newest and no round unpublished, and answers 503 instead.
 	// The front page and search then show the archive, with a notice.

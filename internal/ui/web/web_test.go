@@ -43,7 +43,10 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB) *fixture {
-	secrets := federationtest.New(federationtest.Options{Name: "Press & Public"})
+	return newFixtureOf(t, federationtest.New(federationtest.Options{Name: "Press & Public"}))
+}
+
+func newFixtureOf(t testing.TB, secrets *federationtest.Federation) *fixture {
 	a, err := archive.Open(t.TempDir(), secrets.Federation)
 	if err != nil {
 		t.Fatal(err)

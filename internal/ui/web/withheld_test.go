@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/ui/atom"
 )
 
 func TestAWithheldPostIsANoticeEverywhere(t *testing.T) {
@@ -33,7 +34,7 @@ func TestTheFeedSaysWhenAnEntryHasLostOrRegainedAText(t *testing.T) {
 	f := newFixture(t)
 	f.publish("fair", "unlawful")
 	f.publish("later")
-	read := func() (feed atomFeed) {
+	read := func() (feed atom.Feed) {
 		f.handler = Handler(f.archive.Federation, f.archive, Options{}) // without the last second's reply
 		must.Get(0, xml.Unmarshal(f.get("/feed.atom").Body.Bytes(), &feed))
 		return feed

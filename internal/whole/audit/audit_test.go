@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
@@ -121,8 +120,8 @@ func rank(rows []field.Vector) (n int) {
 
 func TestChallengeDependsOnEverything(t *testing.T) {
 	coin := field.Vector{1, 2, 3, 4}
-	a, b := receipt.SubmissionID{Header: [32]byte{1}}, receipt.SubmissionID{Header: [32]byte{2}}
-	buckets := [][]receipt.SubmissionID{{a, b}}
+	a, b := submission.Ref{Batch: [32]byte{1}}, submission.Ref{Batch: [32]byte{2}}
+	buckets := [][]submission.Ref{{a, b}}
 	next, foreign := scheme, scheme
 	next.Round++
 	foreign.Federation[31]++
@@ -132,8 +131,9 @@ func TestChallengeDependsOnEverything(t *testing.T) {
 		NewChallenge(next, coin, buckets),
 		NewChallenge(foreign, coin, buckets),
 		NewChallenge(scheme, field.Vector{1, 2, 3, 5}, buckets),
-		NewChallenge(scheme, coin, [][]receipt.SubmissionID{{b, a}}),
-		NewChallenge(scheme, coin, [][]receipt.SubmissionID{{a}, {b}}),
+		NewChallenge(scheme, coin, [][]submission.Ref{{b, a}}),
+		NewChallenge(scheme, coin, [][]submission.Ref{{a}, {b}}),
+		NewChallenge(scheme, coin, [][]submission.Ref{{a, {Batch: b.Batch, Place: 1}}}),
 	} {
 		for _, x := range slices.Concat(field.Vector{ch.alpha, ch.tau}, ch.gamma, ch.lambda, ch.nu(0, 2), ch.nu(1, 2)) {
 			if seen[x] {

@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/pad"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
@@ -30,7 +30,7 @@ type Challenge struct {
 
 // NewChallenge derives the challenge from the opened coin and from everything
 // that the round admitted.
-func NewChallenge(s upload.Scheme, coin field.Vector, buckets [][]receipt.SubmissionID) *Challenge {
+func NewChallenge(s upload.Scheme, coin field.Vector, buckets [][]submission.Ref) *Challenge {
 	ch := &Challenge{
 		shape:  s.Shape,
 		seed:   challengeSeed(s, coin, buckets),
@@ -51,7 +51,7 @@ func NewChallenge(s upload.Scheme, coin field.Vector, buckets [][]receipt.Submis
 	return ch
 }
 
-func challengeSeed(s upload.Scheme, coin field.Vector, buckets [][]receipt.SubmissionID) [32]byte {
+func challengeSeed(s upload.Scheme, coin field.Vector, buckets [][]submission.Ref) [32]byte {
 	h := sha256.New()
 	b := append([]byte(labelChallenge), s.Federation[:]...)
 	b = binary.BigEndian.AppendUint64(b, s.Round)
@@ -59,7 +59,7 @@ func challengeSeed(s upload.Scheme, coin field.Vector, buckets [][]receipt.Submi
 	for _, members := range buckets {
 		b = binary.BigEndian.AppendUint16(b[:0], uint16(len(members)))
 		for _, m := range members {
-			b = append(b, m.Header[:]...)
+			b = binary.BigEndian.AppendUint16(append(b, m.Batch[:]...), m.Place)
 		}
 		h.Write(b)
 	}

@@ -2,7 +2,6 @@ package tally
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
 	"reflect"
@@ -11,7 +10,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/audit"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
@@ -21,8 +19,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/record"
 )
-
-var clientKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 // A client is a submission in the making. Tests change it before they run a round.
 type client struct {
@@ -84,17 +80,17 @@ func (w *testCluster) crowd(n, posts int) []*client {
 }
 
 // submissions finishes every submission, and returns the log's view of them.
-func (w *testCluster) submissions() [][]receipt.SubmissionID {
-	submissions := make([][]receipt.SubmissionID, len(w.buckets))
+func (w *testCluster) submissions() [][]submission.Ref {
+	submissions := make([][]submission.Ref, len(w.buckets))
 	hashes := map[*client][32]byte{}
 	for b, bucket := range w.buckets {
 		for _, c := range bucket {
 			if _, ok := hashes[c]; !ok {
 				c.Commit()
-				c.Sign(clientKey)
+				c.Finish()
 				hashes[c] = c.Header.Hash()
 			}
-			submissions[b] = append(submissions[b], receipt.SubmissionID{Client: c.Header.Client, Header: hashes[c]})
+			submissions[b] = append(submissions[b], submission.Ref{Client: c.Header.Client, Batch: hashes[c]})
 		}
 	}
 	return submissions

@@ -18,7 +18,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/audit"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/pad"
@@ -88,7 +88,7 @@ type Round struct {
 	Scheme   upload.Scheme
 	Server   int
 	MinCrowd int
-	Buckets  [][]receipt.SubmissionID // as the log admitted them
+	Buckets  [][]submission.Ref // as the log admitted them
 	Store    Store
 	Peers    Peers
 }

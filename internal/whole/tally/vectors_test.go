@@ -22,8 +22,8 @@ const (
 #
 # The federation's ID is 32 bytes of 0x01. Round 7, width 3.
 # Bucket 0 has client 0, and bucket 1 has clients 1 to 18, in order.
-# Every client's Ed25519 seed is 32 zero bytes.
-# Its seed for pair T, from 0 to 20, is 32 bytes of value T. Its step and salt are zero.
+# Each client is at place 0 of a batch whose hash is taken to be its claim's hash.
+# Its seed for pair T, from 0 to 20, is 32 bytes of value T. Its dealing's hash and its salt are zero.
 # Client i, for i = 0, 1, 2, has cell i + 1 in each lane, and i + 101 (decimal) in
 # each text word. The others are empty.
 # Client 2 adds 1 to word 0 of its ciphertext, before it makes its header.
@@ -43,7 +43,6 @@ func TestVectors(t *testing.T) {
 			c.Seeds[pair] = submission.Seed(bytes.Repeat([]byte{byte(pair)}, 32))
 		}
 		clear(c.Header.Salt[:])
-		c.HashSeeds()
 		c.build()
 		if i < 3 {
 			for m := range c.item.Text {

@@ -19,8 +19,7 @@ func BenchmarkClient(b *testing.B) {
 	bench(b, "Draw and Claim", func() { f.NewDraft(1).Claim(f.item) })
 	bench(b, "Encrypt", func() { d.Encrypt(f.item) })
 	bench(b, "Commit", d.Commit)
-	bench(b, "Sign", func() { d.Sign(clientKey) })
-	bench(b, "Seal to new keys", func() { d.Seal(f.keys) })
+	bench(b, "Finish", d.Finish)
 }
 
 // BenchmarkServer is what a server does for each client before the close.
@@ -28,13 +27,7 @@ func BenchmarkServer(b *testing.B) {
 	f := newFixture(b, 1000)
 	sub := f.build(b, 1, f.item)
 	h, mine := sub.Header, fragment(field.Elements(sub.Body), 1)
-	seeds, err := f.secrets[0].Unseal(h, 1, sub.Packets[0])
-	if err != nil {
-		b.Fatal(err)
-	}
-	held := submission.Held{Header: h, Seeds: seeds}
-	bench(b, "Verify", func() { h.Verify(clientPublic) })
-	bench(b, "Unseal", func() { f.secrets[0].Unseal(h, 1, sub.Packets[0]) })
+	held := f.held(sub, 1)
 	bench(b, "CheckFragment", func() { Check(h, 1, mine) })
 	bench(b, "ClaimShare", func() { ClaimShare(1, held) })
 	for _, n := range []int{1, 16, 256} {

@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 
@@ -91,8 +90,10 @@ func Check(h *submission.Header, server int, fragment field.Vector) error {
 // Points returns where a header's sketches are taken. The points depend on all that
 // comes before the sketches, so no fragment can be chosen to suit them.
 func Points(h *submission.Header) field.Vector {
-	committed := h.Bytes()[:submission.BaseHeaderSize-ed25519.SignatureSize+committedSize]
+	before := *h
+	before.Claim = h.Claim[:committedSize]
+	committed := before.Hash()
 	at := make(field.Vector, sketchPoints)
-	field.NewStream(sha256.Sum256(append([]byte(labelSketchPoints), committed...))).Fill(at)
+	field.NewStream(sha256.Sum256(append([]byte(labelSketchPoints), committed[:]...))).Fill(at)
 	return at
 }

@@ -7,7 +7,6 @@
 package upload
 
 import (
-	"crypto/ed25519"
 	"crypto/rand"
 	"slices"
 
@@ -71,7 +70,7 @@ func (s Scheme) Fill(draft *submission.Draft, post *record.Padded) {
 	d.Claim(item)
 	d.Encrypt(item)
 	d.Commit()
-	d.finish()
+	d.Finish()
 }
 
 // A Draft is a table on its way through the stages of Fill, which are its
@@ -123,8 +122,8 @@ func (d *Draft) Commit() {
 	}
 }
 
-// finish adds the sketches, whose points depend on all else in the header.
-func (d *Draft) finish() {
+// Finish adds the sketches, whose points depend on all else in the header, and sets the claim and the body.
+func (d *Draft) Finish() {
 	d.Header.Claim = d.Declaration.Bytes()
 	for i, point := range Points(d.Header) {
 		for t, third := range share.Thirds(d.Ciphertext) {
@@ -132,12 +131,6 @@ func (d *Draft) finish() {
 		}
 	}
 	d.Header.Claim, d.Body = d.Declaration.Bytes(), d.Ciphertext.Bytes()
-}
-
-// Sign finishes the header and the body.
-func (d *Draft) Sign(key ed25519.PrivateKey) {
-	d.finish()
-	d.Header.Sign(key)
 }
 
 // Held returns what a server is to hold of the draft, as it stands.

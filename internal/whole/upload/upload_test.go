@@ -8,16 +8,14 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
 	"github.com/lanternwall/lanternwall/record"
 )
 
-var (
-	clientKey    = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{7}, ed25519.SeedSize))
-	clientPublic = clientKey.Public().(ed25519.PublicKey)
-)
+var clientKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{7}, ed25519.SeedSize))
 
 // A fixture is a round, and its servers' sealing keys.
 type fixture struct {
@@ -43,14 +41,22 @@ func newFixture(tb testing.TB, capacity int) *fixture {
 
 func (f *fixture) build(tb testing.TB, client uint32, e table.Item) *submission.Submission {
 	d := f.NewDraft(client)
+	d.Deal(clientKey, submission.MaxLife)
 	d.Claim(e)
 	d.Encrypt(e)
 	d.Commit()
-	d.Sign(clientKey)
+	d.Finish()
 	return d.Seal(f.keys)
 }
 
-// draft returns a draft that is ready to be signed.
+// held returns what a server makes of a submission with a dealing.
+func (f *fixture) held(sub *submission.Submission, server int) submission.Held {
+	held := submission.Held{Header: sub.Header, Seeds: new(submission.Seeds)}
+	must.Get(f.secrets[server-1].Unseal(sub.Dealing, server, sub.Packets[server-1])).Seeds(sub.Header, server, held.Seeds)
+	return held
+}
+
+// draft returns a draft that is ready to be finished.
 func (f *fixture) draft(client uint32) *Draft {
 	d := f.NewDraft(client)
 	d.Claim(f.item)
@@ -73,19 +79,11 @@ func TestServersCanCheckAndDecryptASum(t *testing.T) {
 		sub := f.build(t, uint32(client), e)
 		f.Shape.Add(want, e)
 		sum.Add(field.Elements(sub.Body))
-		h, err := submission.ParseHeader(sub.Header.Bytes())
-		if err != nil || h.Hash() != sub.Header.Hash() || !h.Verify(clientPublic) {
-			t.Fatalf("the header did not survive: %v", err)
-		}
-		for i, packet := range sub.Packets {
-			seeds, err := f.secrets[i].Unseal(h, i+1, packet)
-			if err != nil {
+		for i := range held {
+			if err := Check(sub.Header, i+1, fragment(field.Elements(sub.Body), i+1)); err != nil {
 				t.Fatal(err)
 			}
-			if err := Check(h, i+1, fragment(field.Elements(sub.Body), i+1)); err != nil {
-				t.Fatal(err)
-			}
-			held[i] = append(held[i], submission.Held{Header: h, Seeds: seeds})
+			held[i] = append(held[i], f.held(sub, i+1))
 		}
 	}
 	var pads [share.Servers]field.Vector
@@ -122,7 +120,7 @@ func TestCheckRefusesADeclarationThatDoesNotParse(t *testing.T) {
 		d := Scheme{Shape: table.ShapeFor(1)}.NewDraft(1)
 		d.Ciphertext, d.Declaration.Claim[0] = make(field.Vector, d.Scheme.Shape.Len()), element
 		d.Commit()
-		d.finish()
+		d.Finish()
 		if err := Check(d.Header, 1, make(field.Vector, d.Scheme.FragmentLen())); (err == nil) != valid {
 			t.Errorf("with %d in the claim: %v", element, err)
 		}
@@ -144,16 +142,16 @@ func unnoticed(v, at field.Vector) field.Vector {
 	return v
 }
 
-// A client signs a header with one fragment off the quadratic, chosen to suit
+// A client makes a header with one fragment off the quadratic, chosen to suit
 // the points that it saw before.
 func TestTrapClientSplitsItsCiphertext(t *testing.T) {
 	f := newFixture(t, 2)
 	for server := 1; server <= share.Servers; server++ {
 		d := f.draft(1)
-		d.Sign(clientKey)
+		d.Finish()
 		odd := unnoticed(fragment(d.Ciphertext, server), Points(d.Header))
 		d.Declaration.FragmentHashes[server-1] = HashFragment(d.Header, server, odd)
-		d.Sign(clientKey)
+		d.Finish()
 		if Check(d.Header, server, odd) == nil {
 			t.Errorf("server %d took a fragment off the quadratic", server)
 		}

@@ -1,5 +1,5 @@
 // Package tunnel carries a client's connection to a server through the server's web port
-// (docs/protocol.md, "The way in by WebSocket" and "The way in for browsers"). A program uses a
+// (docs/protocol/links.md, "The way in by WebSocket" and "The way in for browsers"). A program uses a
 // WebSocket, on networks where only port 443 is open. A browser uses plain requests.
 //
 // A tunnel is only a stream of bytes. Package wire runs its own TLS inside, so

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,22 @@ const BodyRead = 4 << 10
 // the browser's come in further requests, which name the tunnel. The zero Streams is ready to use.
 type Streams struct {
 	open sync.Map // each tunnel's *inlet, by its name
+
+	prefix    string // of each name
+	elsewhere func(ctx context.Context, name string, body io.Reader) bool
 }
+
+// PrefixSize is how many characters of a tunnel's name say which of several processes holds it.
+const PrefixSize = 6
+
+// NewSharedStreams is for a process whose web port shares its address with others. A browser's requests may
+// reach any of them. Elsewhere is [Streams.Deliver] for the tunnels that this process does not hold.
+func NewSharedStreams(elsewhere func(ctx context.Context, name string, body io.Reader) bool) *Streams {
+	return &Streams{prefix: rand.Text()[:PrefixSize], elsewhere: elsewhere}
+}
+
+// Prefix returns how the names of these tunnels begin.
+func (s *Streams) Prefix() string { return s.prefix }
 
 // An inlet is the writing end of a tunnel's pipe.
 type inlet struct {
@@ -62,7 +78,7 @@ func (s *Streams) Accept(w http.ResponseWriter) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	name := rand.Text()[:nameSize]
+	name := (s.prefix + rand.Text())[:nameSize]
 	reading, writing := net.Pipe()
 	c := &stream{Conn: raw, incoming: reading, inlet: &inlet{Conn: writing}}
 	s.open.Store(name, c.inlet)
@@ -83,18 +99,31 @@ func (s *Streams) Accept(w http.ResponseWriter) (net.Conn, error) {
 // reader has taken all of it, so the server holds nothing for a browser that sends too fast.
 func (s *Streams) Receive(w http.ResponseWriter, r *http.Request) (delivered bool) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
-	if pipe, ok := s.find(r.URL.RawQuery); ok && r.ContentLength > 0 && r.ContentLength <= maxBody {
-		defer context.AfterFunc(r.Context(), func() { pipe.Close() })() // a stream cannot go on after a gap
-		if _, err := io.CopyBuffer(pipe, r.Body, make([]byte, BodyRead)); err == nil {
-			pipe.passTaken.Store(false)
-			w.WriteHeader(http.StatusNoContent)
-			return true
-		}
-		pipe.Close()
+	if r.ContentLength > 0 && r.ContentLength <= maxBody && s.Deliver(r.Context(), r.URL.RawQuery, r.Body) {
+		w.WriteHeader(http.StatusNoContent)
+		return true
 	}
 	w.Header().Set("Connection", "close")
 	w.WriteHeader(http.StatusGone)
 	return false
+}
+
+// Deliver passes bytes to the named tunnel, and reports whether its reader has taken them all.
+func (s *Streams) Deliver(ctx context.Context, name string, body io.Reader) bool {
+	if !strings.HasPrefix(name, s.prefix) {
+		return len(name) == nameSize && s.elsewhere(ctx, name, body)
+	}
+	pipe, ok := s.find(name)
+	if !ok {
+		return false
+	}
+	defer context.AfterFunc(ctx, func() { pipe.Close() })() // a stream cannot go on after a gap
+	if _, err := io.CopyBuffer(pipe, body, make([]byte, BodyRead)); err != nil {
+		pipe.Close()
+		return false
+	}
+	pipe.passTaken.Store(false)
+	return true
 }
 
 // A stream is the server's end of a browser's tunnel.

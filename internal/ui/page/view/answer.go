@@ -45,6 +45,7 @@ type draft struct {
 // Answer serves one request, with a status as in HTTP and a reply in JSON.
 //
 //	GET  state?since=VERSION       the [State], at the next tick, or once its version differs
+//	GET  wait?since=VERSION        the same with only its version and the newcomer's wait, and so nothing of any post
 //	GET  rounds?from=N             the next few kept rounds; none when there are no more
 //	POST fold                      the body as the kept posts are folded, for a search
 //	POST draft                     the body as it would be posted, and what was changed in it
@@ -62,6 +63,9 @@ func (v *View) Answer(ctx context.Context, method, target string, body []byte) (
 	switch method + " " + path {
 	case "GET state":
 		result = v.poll(ctx, number("since"))
+	case "GET wait":
+		s := v.poll(ctx, number("since"))
+		result = State{Version: s.Version, Newcomer: s.Newcomer}
 	case "GET rounds":
 		result = v.rounds(number("from"))
 	case "POST fold":

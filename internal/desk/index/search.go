@@ -1,0 +1,140 @@
+package index
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/desk/query"
+)
+
+// A Copy is one post of a text.
+type Copy struct {
+	archive.Place
+	Closed time.Time // when its round did
+}
+
+// A Hit is a text that was found.
+type Hit struct {
+	Text   string
+	Copy       // the first, on the last day within the search's dates that has one
+	Copies int // within those dates
+}
+
+// A Search asks for one page of hits.
+type Search struct {
+	query.Query
+	After, Until archive.Place // if not zero, only the hits between these, and not at them
+	OldestFirst  bool
+	Skip         func(Key) bool // if set, says which texts to leave out
+	Limit        int
+}
+
+// Search returns each text that matches once, newest first.
+func (x *Index) Search(ctx context.Context, s Search) (hits []Hit, err error) {
+	from, before := int64(math.MinInt64), int64(math.MaxInt64)
+	if !s.From.IsZero() {
+		from = dayOf(s.From)
+	}
+	if !s.Before.IsZero() {
+		before = dayOf(s.Before)
+	}
+	order := "DESC"
+	if s.OldestFirst {
+		order = "ASC"
+	}
+	err = transact(ctx, x.readers, func(t *transaction) {
+		low, high := max(t.startOf(from), idOf(s.After)), t.startOf(before)
+		if s.Until != (archive.Place{}) {
+			high = min(high, idOf(s.Until))
+		}
+		var id int64
+		var text string
+		for range t.each(into{&id, &text}, `SELECT id, text FROM search CROSS JOIN lines ON id = search.rowid
+			WHERE search MATCH ? AND search.rowid > ? AND search.rowid < ? ORDER BY search.rowid `+order, match(s.Expr), low, high) {
+			key := KeyOf(text)
+			if s.Skip != nil && s.Skip(key) {
+				continue
+			}
+			if hit := t.hit(key, from, before); idOf(hit.Place) == id {
+				if hits = append(hits, hit); len(hits) == s.Limit {
+					return
+				}
+			}
+		}
+	})
+	return hits, err
+}
+
+// startOf returns a number between the posts of earlier days and all the others.
+func (t *transaction) startOf(day int64) int64 {
+	var round uint64
+	if !t.get(into{&round}, `SELECT round FROM days WHERE day >= ? ORDER BY day`, day) {
+		return math.MaxInt64
+	}
+	return idOf(archive.Place{Round: round})
+}
+
+// hit folds a text's lines in a range of days.
+func (t *transaction) hit(key Key, from, before int64) (hit Hit) {
+	var id, closed int64
+	var copies int
+	var text string
+	for range t.each(into{&id, &closed, &copies, &text}, `SELECT id, closed, copies, text
+		FROM days CROSS JOIN lines USING (day) CROSS JOIN rounds ON rounds.round = id >> ?
+		WHERE days.day >= ? AND days.day < ? AND hash = ? ORDER BY days.day`, postBits, from, before, key.short()) {
+		if KeyOf(text) == key {
+			hit = Hit{text, copyAt(id, closed), hit.Copies + copies}
+		}
+	}
+	return hit
+}
+
+func copyAt(id, closed int64) Copy { return Copy{placeOf(id), time.Unix(closed, 0).UTC()} }
+
+// Find returns a hit for each key. It has no copies if the index lacks that text.
+func (x *Index) Find(ctx context.Context, keys ...Key) (hits []Hit, err error) {
+	err = transact(ctx, x.readers, func(t *transaction) {
+		for _, key := range keys {
+			hits = append(hits, t.hit(key, math.MinInt64, math.MaxInt64))
+		}
+	})
+	return hits, err
+}
+
+// Copies lists the posts of a text that come after a place, oldest first.
+func (x *Index) Copies(ctx context.Context, text string, after archive.Place, limit int) (copies []Copy, err error) {
+	err = transact(ctx, x.readers, func(t *transaction) {
+		var line, id, closed int64
+		for range t.each(into{&line}, `SELECT id FROM days CROSS JOIN lines USING (day) WHERE hash = ? AND text = ? ORDER BY days.day`,
+			KeyOf(text).short(), []byte(text)) {
+			for range t.each(into{&id}, `SELECT ?1 AS id WHERE ?1 > ?2 UNION ALL SELECT id FROM repeats WHERE line = ?1 AND id > ?2
+				ORDER BY id LIMIT ?3`, line, idOf(after), limit-len(copies)) {
+				t.get(into{&closed}, `SELECT closed FROM rounds WHERE round = ?`, placeOf(id).Round)
+				copies = append(copies, copyAt(id, closed))
+			}
+		}
+	})
+	return copies, err
+}
+
+// Next returns the first round that the index lacks, and when the one before it closed.
+func (x *Index) Next(ctx context.Context) (next uint64, closed time.Time, err error) {
+	var seconds int64
+	err = transact(ctx, x.readers, func(t *transaction) {
+		t.get(into{&next, &seconds}, `SELECT round + 1, closed FROM rounds ORDER BY round DESC`)
+	})
+	return next, time.Unix(seconds, 0).UTC(), err
+}
+
+// Incomplete lists the rounds of which the index lacks a text.
+func (x *Index) Incomplete(ctx context.Context) (rounds []uint64, err error) {
+	err = transact(ctx, x.readers, func(t *transaction) {
+		var round uint64
+		for range t.each(into{&round}, `SELECT DISTINCT id >> ? FROM gaps`, postBits) {
+			rounds = append(rounds, round)
+		}
+	})
+	return rounds, err
+}

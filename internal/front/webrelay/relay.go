@@ -1,0 +1,101 @@
+package webrelay
+
+import (
+	"context"
+	"crypto"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
+)
+
+const redialInterval = 250 * time.Millisecond
+
+// A Relay is a front's end.
+type Relay struct {
+	// Site and Streams are for the front's web port.
+	Site    http.Handler
+	Streams *tunnel.Streams
+
+	dial        func(context.Context, wire.Protocol) (net.Conn, error)
+	server      *http.Transport
+	certificate atomic.Pointer[tls.Certificate] // kept until the server will not sign for it
+}
+
+// NewRelay returns a relay that reaches its server with dial.
+func NewRelay(dial func(context.Context, wire.Protocol) (net.Conn, error)) *Relay {
+	r := &Relay{dial: dial}
+	r.server = newTransport(func(ctx context.Context) (net.Conn, error) { return dial(ctx, wire.FrontCallProtocol) })
+	r.Streams = tunnel.NewSharedStreams(func(ctx context.Context, name string, body io.Reader) bool {
+		return forward(ctx, r.server, name, body)
+	})
+	// With Rewrite, the proxy adds no X-Forwarded-For, and removes any that a balancer has added.
+	r.Site = &httputil.ReverseProxy{Transport: r.server, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(p *httputil.ProxyRequest) {
+		p.Out.URL.Scheme, p.Out.URL.Host, p.Out.Host = "http", siteHost, siteHost
+		p.Out.Body, p.Out.ContentLength = nil, 0 // the site reads none
+	}}
+	return r
+}
+
+// Run takes the bytes that reach other processes for this one's tunnels, until ctx ends.
+func (r *Relay) Run(ctx context.Context) {
+	defer r.server.CloseIdleConnections()
+	for ; ctx.Err() == nil; wait.Sleep(ctx, redialInterval) {
+		if conn, err := r.dial(ctx, wire.FrontBackProtocol); err == nil {
+			io.WriteString(conn, r.Streams.Prefix()) // if that fails, so does the next read
+			answer(ctx, conn, func(w http.ResponseWriter, request *http.Request) { deliver(w, request, r.Streams) })
+		}
+	}
+}
+
+// Certificate returns the server's certificate for HTTPS, or for its ACME challenge, or nil.
+func (r *Relay) Certificate(challenge bool) *tls.Certificate {
+	if challenge {
+		return r.fetchCertificate(challengeHost)
+	}
+	if r.certificate.Load() == nil {
+		r.certificate.Store(r.fetchCertificate(certificateHost))
+	}
+	return r.certificate.Load()
+}
+
+func (r *Relay) fetchCertificate(host string) *tls.Certificate {
+	der, _ := call(context.Background(), r.server, host, nil)
+	chain, _ := x509.ParseCertificates(der)
+	if len(chain) == 0 {
+		return nil
+	}
+	c := &tls.Certificate{Leaf: chain[0], PrivateKey: serverKey{r, chain[0]}}
+	for _, link := range chain {
+		c.Certificate = append(c.Certificate, link.Raw)
+	}
+	return c
+}
+
+// A serverKey is the key of a certificate, which the server holds.
+type serverKey struct {
+	relay *Relay
+	leaf  *x509.Certificate
+}
+
+func (k serverKey) Public() crypto.PublicKey { return k.leaf.PublicKey }
+
+func (k serverKey) Sign(_ io.Reader, digest []byte, _ crypto.SignerOpts) ([]byte, error) {
+	hash := sha256.Sum256(k.leaf.Raw)
+	signature, err := call(context.Background(), k.relay.server, signHost, slices.Concat(hash[:], digest))
+	if err != nil {
+		k.relay.certificate.Store(nil) // it may have been renewed
+	}
+	return signature, err
+}

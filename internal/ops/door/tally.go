@@ -1,0 +1,62 @@
+package door
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
+
+const (
+	tallyFile   = "given.json"
+	tallyFormat = "lanternwall/v1 door"
+)
+
+// A tally is all that a door remembers. Its Given repeats what the zeros in each stock say, so
+// nothing is given twice if the tally is lost, or if a stock is copied to the door again.
+type tally struct {
+	Format string         `json:"format"`
+	Day    string         `json:"day"` // in UTC
+	Today  int            `json:"today"`
+	Given  map[string]int `json:"given"` // how many entries of each stock, by its id
+}
+
+func loadTally(dir string) (tally, error) {
+	path := filepath.Join(dir, tallyFile)
+	var t tally
+	file, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return tally{Format: tallyFormat}, nil
+	} else if err != nil {
+		return t, fmt.Errorf("%w: let the door's user read it", err)
+	}
+	if json.Unmarshal(file, &t) != nil || t.Format != tallyFormat {
+		return t, fmt.Errorf("%s is damaged, or of a newer version: delete it, which only starts today's count again", path)
+	}
+	return t, nil
+}
+
+func (t tally) save(dir string) error {
+	return durable.WriteFile(filepath.Join(dir, tallyFile), append(must.Get(json.Marshal(t)), '\n'))
+}
+
+// at returns a copy of the tally for the day of now. A clock that is set back keeps the count.
+func (t tally) at(now time.Time) tally {
+	next := tally{t.Format, now.UTC().Format(time.DateOnly), t.Today, map[string]int{}}
+	maps.Copy(next.Given, t.Given)
+	if next.Day > t.Day {
+		next.Today = 0
+	}
+	return next
+}
+
+func untilTomorrow(now time.Time) time.Duration {
+	return now.Truncate(24 * time.Hour).Add(24 * time.Hour).Sub(now)
+}

@@ -1,6 +1,0 @@
-//go:build !unix
-
-package clientport
-
-// openFileLimit reports that the system sets no limit on open files.
-func openFileLimit() (limit uint64, known bool) { return 0, false }

@@ -1,0 +1,5 @@
+//go:build !packaged
+
+package browser
+
+var packagedBrotli, packagedGlue []byte
