@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +40,7 @@ const (
 // wrote what: do not log them.
 type Event struct {
 	Kind    Kind
+	Serial  uint64 // rises with each event, from 1; some numbers are left out
 	Time    time.Time
 	Post    PostID
 	Round   uint64
@@ -58,6 +60,7 @@ type eventQueue struct {
 	running sync.WaitGroup
 
 	mu      sync.Mutex
+	added   uint64
 	pending []Event // the first is being delivered
 }
 
@@ -68,6 +71,8 @@ func (q *eventQueue) add(e Event) {
 	e.Time = time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.added++
+	e.Serial = q.added
 	q.pending = append(q.pending, e)
 	if len(q.pending) == 1 {
 		q.running.Go(q.drain)
@@ -80,13 +85,24 @@ func (q *eventQueue) drain() {
 	for len(q.pending) > 0 {
 		e := q.pending[0]
 		q.mu.Unlock()
-		if e.Post != 0 || e.Kind == Verified || e.Kind == Filled || e.Kind == Changed || e.Kind == CopyFound {
+		if !e.isFiller() {
 			q.deliver(e)
 		}
 		q.mu.Lock()
 		q.pending = q.pending[1:]
 	}
 	q.pending = nil
+}
+
+// isFiller reports whether e is a step of no post.
+func (e Event) isFiller() bool {
+	return e.Post == 0 && e.Kind != Verified && e.Kind != Filled && e.Kind != Changed && e.Kind != CopyFound
+}
+
+func (q *eventQueue) undelivered() []Event {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(q.pending), Event.isFiller)
 }
 
 func (q *eventQueue) wait() { q.running.Wait() }

@@ -168,9 +168,13 @@ type Waiting struct {
 
 // Waiting returns the queue, oldest first. Look at it after [Open]: a post that an earlier run
 // kept has no new event. Last come cancelled posts that only the folder still has, without their texts.
-func (c *Client) Waiting() (queue []Waiting) {
+func (c *Client) Waiting() []Waiting {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.waiting()
+}
+
+func (c *Client) waiting() (queue []Waiting) {
 	inGrace := time.Now().Before(c.graceUntil)
 	for _, p := range c.state.Outbox.Posts() {
 		found := inGrace && p.Found() && !p.Sent()
@@ -189,9 +193,13 @@ func (c *Client) Waiting() (queue []Waiting) {
 // the round out, or if a crowded round does not draw it.
 func (c *Client) Leaving() PostID {
 	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.leaving()
+}
+
+func (c *Client) leaving() PostID {
 	box, round, cutOff := c.state.Outbox, c.buildRound, c.buildCutOff
 	inGrace := c.graceCovers(cutOff)
-	c.mu.Unlock()
 	now := time.Now()
 	if now.Before(cutOff) || cutOff.IsZero() || round < box.Unused() {
 		return 0

@@ -82,6 +82,10 @@ type Status struct {
 func (c *Client) Status() Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.currentStatus()
+}
+
+func (c *Client) currentStatus() Status {
 	s := c.status
 	s.Sent, s.Received = c.sent.Load(), c.received.Load()
 	s.Guards, s.Newcomer = c.guards, c.state.Outbox.WaitAt(s.Round)

@@ -180,7 +180,9 @@ func (v *View) cancel(id string) (r Reply, err error) {
 	r.Version = v.version
 	for _, w := range v.client.Waiting() {
 		if p := v.track(w.ID); id == "" || id == p.ID {
-			v.client.Cancel(w.ID) // the state says whether it was in time
+			if err := v.client.Cancel(w.ID); err == client.ErrStopped { // the state says whether it was in time
+				return r, err
+			}
 			r.IDs = append(r.IDs, p.ID)
 		}
 	}
