@@ -9,6 +9,7 @@ const pause = globalThis.lanternwall?.pause; // only in an extension, whose clie
 
 let state = null, stopped = false, sending = false, error = "";
 let draft = null; // what the client last made of the typed text
+const chosen = { least: 0, wait: false }; // the guards that the owner last chose
 let rounds = [], nextRound = 0, postsShown = postsAtOnce, searchWords = [];
 let ordersOut = 0, orderedAt = 0; // how many orders await their replies, and the version of the first state to show the last
 
@@ -71,7 +72,9 @@ function translate() {
 
 function chooseLanguage() {
   language = languages[$("#language").selectedIndex];
-  history.replaceState(history.state, "", `?lang=${language.code}`);
+  const address = new URL(location);
+  address.searchParams.set("lang", language.code);
+  history.replaceState(history.state, "", address);
   translate();
 }
 
@@ -116,10 +119,14 @@ function showQuestion(asking) {
   setText($("#draft"), asking ? draft.text : "");
 }
 
+// This is for a new post. A guard that its owner has raised stays so, and one that was lowered comes back.
+function offerGuards() {
+  $("#least").value = Math.max(state.least, chosen.least);
+  $("#wait").checked = state.wait || chosen.wait;
+}
+
 async function askToConfirm(event) {
   event.preventDefault();
-  $("#least").value = state.least;
-  $("#wait").checked = state.wait;
   error = await fetchDraft().then(() => draft?.text === "" ? "write.blank" : "", () => "write.failed");
   showDraft();
   if (!draft || error || $("#send").disabled) return;
@@ -140,6 +147,7 @@ async function publish() {
     $("#text").value = error = "";
     draft = null;
     showQuestion(false);
+    offerGuards();
     $("#mine").hidden = false;
     $("#mine h2").focus();
   } catch (refusal) {
@@ -200,10 +208,9 @@ function showPosts() {
     setText($(".name", item), say(post.earlier ? "mine.earlier" : "mine.name", nameOf(post)));
     setText($(".post", item), post.text);
     $(".post", item).hidden = !post.text;
-    // A post leaves the queue, or is no longer kept, a moment before its step is known.
     if (post.late && !["accepted", "sent", "saved"].includes(step) && ["", "crowd", "newcomer", "offline"].includes(post.hold)) {
       setText($(".step", item), say("step.leaving"));
-    } else if (post.hold || post.text && step !== "kept" || ended) {
+    } else {
       setText($(".step", item), post.hold ? sayHold(post) : sayStep(post, step, ended));
     }
     setText($(".cancel", item), say(post.late ? "mine.once" : "mine.cancel"));
@@ -316,9 +323,10 @@ const redrawAll = () => document.body.classList.toggle("odd");
 
 async function pollState() {
   for (let fetched = -1, filled = 0; ;) {
-    const wasLong = Boolean(state?.visit);
+    const first = !state, wasLong = Boolean(state?.visit);
     state = await callAPI(`state?since=${stopped ? 0 : state?.version ?? 0}`);
     stopped = false;
+    if (first) offerGuards();
     if (Boolean(state.visit) === wasLong) show();
     else translate();
     redrawAll();
@@ -359,6 +367,8 @@ $("#least").append(...levels.map((n) => new Option("", n)));
 $("#language").addEventListener("change", chooseLanguage);
 $("#text").addEventListener("input", noteTyping);
 $("#compose").addEventListener("submit", askToConfirm);
+$("#least").addEventListener("change", () => (chosen.least = Number($("#least").value)));
+$("#wait").addEventListener("change", () => (chosen.wait = $("#wait").checked));
 $("#yes").addEventListener("click", publish);
 $("#no").addEventListener("click", goBack);
 $("#search").addEventListener("input", () => search().catch(() => {}));
