@@ -34,6 +34,7 @@ const testTimeout = 90 * time.Second
 type testApp struct {
 	cluster     *cluster
 	beforeWrite func() error // of each snapshot
+	beforeApply atomic.Pointer[func()]
 
 	mu       sync.Mutex
 	height   int64
@@ -58,6 +59,9 @@ func (a *testApp) has(statement []byte) bool {
 }
 
 func (a *testApp) Apply(b Block) {
+	if hook := a.beforeApply.Load(); hook != nil {
+		(*hook)()
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if b.Height != a.height+1 || !b.Time.After(a.time) {

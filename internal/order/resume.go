@@ -54,11 +54,15 @@ func assemble(parts *types.PartSet) (*types.Block, error) {
 }
 
 // switchOffWAL gives an engine that has not started a WAL that keeps nothing; see [wal]. The engine
-// opens its own only if it has none, but has no setter. So this writes to an unexported field, and
-// panics if the field's name or type has changed.
+// opens its own only if it has none, but has no setter.
 func switchOffWAL(s *consensus.State) {
-	field := reflect.ValueOf(s).Elem().FieldByName("wal")
-	reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Elem().Set(reflect.ValueOf(noWAL{}))
+	unexported(s, "wal").Set(reflect.ValueOf(noWAL{}))
+}
+
+// unexported returns a field of the engine's state, which may be used and set. It panics if there is none of that name.
+func unexported(s *consensus.State, name string) reflect.Value {
+	field := reflect.ValueOf(s).Elem().FieldByName(name)
+	return reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Elem()
 }
 
 type noWAL struct{}

@@ -43,6 +43,7 @@ var assumptions = []struct{ that, test string }{
 	{"it logs msgBlockComplete and msgConsensusFailure, in those words", "TestEngineSaysWhatWeListenFor"},
 	{"it logs msgBlockComplete before it looks at the block, and can then be made to forget it", "TestNonCanonicalBlocks"},
 	{"it recovers from a panic on its own goroutine, and stops", "TestAPanicIsNotRepeated"},
+	{"once it is told to stop, it can wait only for room in statsMsgQueue and peerMsgQueue", "TestAnEngineStopsWithItsQueueFull"},
 	// ticker.go. The fields of its unexported timeout are checked by the compiler.
 	{"a timeout for prevotes makes it precommit, from any earlier step of the round", "TestEnginePrecommitsAtHalfTime"},
 	{"it sets the timeout for a proposal on its own goroutine, as each round begins", "TestMajoritiesFromOtherRoundsCount"},

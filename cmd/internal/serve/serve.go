@@ -39,7 +39,7 @@ DIR/data, and rebuilds that from its peers if it is lost.`,
 			config.Logger = cli.DetachOutput(cmd, asJSON, level)
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // a server outlives its terminal
 			config.Restart = func() error { cli.FlushOutput(cmd); return restart() }
-			return server.Run(cmd.Context(), config)
+			return runUntilStopped(cmd.Context(), config.Logger, func() error { return server.Run(cmd.Context(), config) })
 		},
 	}
 	cmd.Flags().StringVar(&home, "home", ".", "the server's folder")
