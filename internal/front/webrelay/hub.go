@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
@@ -81,9 +82,11 @@ func (h *Hub) ServeBack(ctx context.Context, conn net.Conn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	prefix := make([]byte, tunnel.PrefixSize)
+	silence := time.AfterFunc(callTimeout, cancel)
 	if _, err := io.ReadFull(conn, prefix); err != nil {
 		return
 	}
+	silence.Stop()
 	dialled := func(context.Context) (net.Conn, error) { return conn, nil }
 	front, err := newTransport(dialled).NewClientConn(ctx, "http", siteHost+":80")
 	if err != nil {

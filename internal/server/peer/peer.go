@@ -33,8 +33,7 @@ const (
 	// MaxFrontConnections is the room that the port has for fronts.
 	MaxFrontConnections = 512
 
-	maxIncoming    = 128 // connections from one peer
-	maxIdle        = 24  // connections to one peer kept for later calls
+	maxIdle        = 24 // connections to one peer kept for later calls
 	maxIdleBundles = 3
 	dialTimeout    = 3 * time.Second
 )
@@ -83,7 +82,7 @@ type Fronts interface {
 var frontProtocols = []wire.Protocol{wire.FrontProtocol, wire.FrontCallProtocol, wire.FrontBackProtocol}
 
 // A Handler deals with one message from a peer, and writes any replies to conn.
-// If it returns an error the connection is closed.
+// If it returns an error the connection is closed. It must return when ctx ends.
 type Handler func(ctx context.Context, from int, request wire.Message, conn wire.Conn) error
 
 // Links are the connections of one server. They work while Run does.
@@ -99,7 +98,7 @@ type Links struct {
 type peerState struct {
 	log, others linkBudget // apart, so that bulk data never delays a vote
 
-	incoming    atomic.Int32  // open connections from the peer
+	incoming    incoming
 	idle        chan callConn // connections to the peer, between calls
 	idleBundles chan callConn
 	bundles     bundles
@@ -150,6 +149,7 @@ func New(config Config) (*Links, error) {
 		l.peers[i].log = linkBudget{rate.NewLimiter(5, 50), rate.NewLimiter(5000, 20_000)}
 		l.peers[i].others = linkBudget{rate.NewLimiter(25, 2*maxIncoming), rate.NewLimiter(5000, 200_000)}
 		l.peers[i].warnings.Interval = 10 * time.Minute
+		l.peers[i].incoming.places = make(chan struct{}, maxIncoming)
 		l.peers[i].idle = make(chan callConn, maxIdle)
 		l.peers[i].idleBundles = make(chan callConn, maxIdleBundles)
 		l.peers[i].bundles.byName = map[bundleName]*bundle{}
@@ -221,45 +221,19 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 			return
 		}
 		budget.chargeReads(conn)
-		markAuthenticated()
 		if conn.Protocol() == wire.LogProtocol(l.config.EraID) {
+			markAuthenticated()
 			l.config.ServeLog(from, conn.Hijack())
 		} else {
-			l.serve(ctx, from, conn, handle)
+			l.peers[from-1].incoming.admit(ctx, func(ctx context.Context) {
+				markAuthenticated()
+				l.serve(ctx, from, conn, handle)
+			})
 		}
 	})
 	closers.Wait()
 	for _, n := range l.Others() {
 		l.closeIdle(n)
-	}
-}
-
-func (l *Links) serve(ctx context.Context, from int, conn wire.Conn, handle Handler) {
-	p := &l.peers[from-1]
-	defer p.incoming.Add(-1)
-	if p.incoming.Add(1) > maxIncoming {
-		return
-	}
-	if stripe, ok := conn.(*wire.TLSConn); ok && stripe.Protocol() == stripeProtocol(l.config.Era) {
-		p.bundles.join(ctx, stripe, l.maxSilence, func(bundle wire.Conn) { l.serveCalls(ctx, from, bundle, handle) })
-	} else {
-		l.serveCalls(ctx, from, conn, handle)
-	}
-}
-
-func (l *Links) serveCalls(ctx context.Context, from int, bare wire.Conn, handle Handler) {
-	conn := l.config.Wrap(from, bare)
-	defer conn.Close()
-	for {
-		request, err := conn.Receive(wire.MaxPeerRequest)
-		if err == nil {
-			stopPulses := l.startPulses(bare)
-			err = handle(ctx, from, request, conn)
-			stopPulses()
-		}
-		if err != nil {
-			return
-		}
 	}
 }
 

@@ -140,33 +140,12 @@ func (w closeNotifier) Close() error {
 	return w.Conn.Close()
 }
 
-// Or one peer could take the connections that the other five need.
-func TestAPeerGetsOnlySoManyConnections(t *testing.T) {
-	l := links(t, 2, "")
-	for open, want := range map[int32]bool{maxIncoming - 1: true, maxIncoming: false} {
-		l.peers[0].incoming.Store(open)
-		conn := new(closedConn)
-		if l.serve(t.Context(), 1, conn, nil); conn.wasRead != want {
-			t.Errorf("with %d open: listened to is %v", open, conn.wasRead)
-		}
-	}
-}
-
-type closedConn struct {
-	wire.Conn
-	wasRead bool
-}
-
-func (c *closedConn) Receive(int) (wire.Message, error) { c.wasRead = true; return nil, net.ErrClosed }
-func (c *closedConn) Close() error                      { return nil }
-
 // The peer has all the connections that it may have for calls and pushes. The log's link
 // gets through all the same, and neither end's bytes are taken for messages.
 func TestBulkConnectionsCannotKeepTheLogOut(t *testing.T) {
 	callee := links(t, 2, "")
-	callee.peers[5-1].incoming.Store(maxIncoming)
 	callee.config.ServeLog = func(from int, conn net.Conn) { conn.Write([]byte{byte(from)}) }
-	address, _ := run(t, callee, "127.0.0.1:0", nil)
+	address, _, _ := fill(t, callee)
 	conn, err := links(t, 5, address).DialLog(t.Context(), 2)
 	if err != nil {
 		t.Fatal(err)

@@ -17,8 +17,8 @@ const (
 
 var errFastPulse = errors.New("the peer sends more pulses than any honest one")
 
-// startPulses sends pulses on conn until stop is called. One may come after that.
-func (l *Links) startPulses(conn wire.Sender) (stop func()) {
+// startPulses sends pulses on conn until stop is called. One may come after that. If one cannot be sent, it calls gone.
+func (l *Links) startPulses(conn wire.Sender, gone func()) (stop func()) {
 	stopped := make(chan struct{})
 	first := time.AfterFunc(l.pulseInterval, func() {
 		for conn.Send(&wire.Pulse{}) == nil {
@@ -28,6 +28,7 @@ func (l *Links) startPulses(conn wire.Sender) (stop func()) {
 			case <-time.After(l.pulseInterval):
 			}
 		}
+		gone()
 	})
 	return func() { first.Stop(); close(stopped) }
 }

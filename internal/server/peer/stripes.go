@@ -73,7 +73,8 @@ type bundle struct {
 }
 
 // join adds a connection to the bundle that it names, and returns when it should be closed. The last to come calls serve.
-func (s *bundles) join(ctx context.Context, conn *wire.TLSConn, patience time.Duration, serve func(wire.Conn)) {
+func (s *bundles) join(ctx context.Context, conn *wire.TLSConn, patience time.Duration, serve func(context.Context, wire.Conn)) {
+	conn.SetReadDeadline(time.Now().Add(patience))
 	m, _ := conn.Receive(wire.MaxControlMessage)
 	hello, ok := m.(*wire.Data)
 	if !ok || len(hello.Bytes) != len(bundleName{})+1 {
@@ -84,8 +85,10 @@ func (s *bundles) join(ctx context.Context, conn *wire.TLSConn, patience time.Du
 		return
 	}
 	b, whole := s.add(ctx, name, index, conn, patience)
+	context.AfterFunc(ctx, b.end)
+	context.AfterFunc(b.ctx, func() { conn.Close() })
 	if whole != nil {
-		serve(whole)
+		serve(b.ctx, whole)
 		b.end()
 	}
 	<-b.ctx.Done()
