@@ -12,10 +12,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,6 +37,11 @@ var ErrNotFound = errors.New("the round has not been published yet")
 // ErrUnconfirmed is what a server says of every round until it knows which posts it withholds.
 var ErrUnconfirmed = errors.New("this server has not yet learnt from the log which posts it withholds")
 
+const (
+	roundsFile = "rounds"
+	indexFile  = "index"
+)
+
 // cachedRounds is how many of the newest rounds stay in memory, encoded. Each is
 // sent to every connected client.
 const cachedRounds = 4
@@ -51,6 +58,7 @@ type file interface {
 	io.Closer
 	durable.Syncer
 	Truncate(size int64) error
+	Stat() (fs.FileInfo, error)
 }
 
 // An Archive is safe for concurrent use. Its folder must have one user at a time.
@@ -87,11 +95,11 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	rounds, err := os.OpenFile(filepath.Join(dir, "rounds"), os.O_RDWR|os.O_CREATE, 0o600)
+	rounds, err := os.OpenFile(filepath.Join(dir, roundsFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	index, err := os.OpenFile(filepath.Join(dir, "index"), os.O_RDWR|os.O_CREATE, 0o600)
+	index, err := os.OpenFile(filepath.Join(dir, indexFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		rounds.Close()
 		return nil, err
@@ -192,6 +200,11 @@ func (a *Archive) Learn(later *federation.Federation) error { return a.directory
 // Dir returns the archive's folder.
 func (a *Archive) Dir() string { return a.dir }
 
+// InPlace fails with [durable.ErrGone] if the open files are not the ones that the next Open would find.
+func (a *Archive) InPlace() error {
+	return cmp.Or(durable.StillAt(filepath.Join(a.dir, roundsFile), a.rounds), durable.StillAt(filepath.Join(a.dir, indexFile), a.index))
+}
+
 // Close releases the files.
 func (a *Archive) Close() error { return errors.Join(a.rounds.Close(), a.index.Close()) }
 
@@ -253,8 +266,8 @@ func (a *Archive) Append(r *record.Round) error {
 	a.appendMu.Lock()
 	defer a.appendMu.Unlock()
 	filled := *r
-	leftover, leftoverErr := a.leftover(r.Number)
-	if leftoverErr == nil {
+	leftover, state, leftoverErr := a.leftover(r.Number)
+	if state == durable.Present {
 		filled.Fill(a.Federation(), leftover.Posts)
 	}
 	r, b, err := a.toKeep(&filled)
@@ -269,13 +282,16 @@ func (a *Archive) Append(r *record.Round) error {
 	case r.Number > 0 && !r.Follows(a.Federation(), a.newest):
 		return fmt.Errorf("round %d is co-signed, yet does not extend the archive: the log has forked", r.Number)
 	}
-	switch {
-	case r.Number >= a.unreadTo:
-		err = a.write(r, b)
-	case durable.Lost(leftoverErr) && gapsIn(r).needsFetch: // that file may come back, with the text
+	mayLose := state == durable.Unknown && gapsIn(r).needsFetch // that file may come back, with the text
+	switch indexed := r.Number < a.unreadTo; {
+	case mayLose && indexed && durable.Lost(leftoverErr): // a bad sector may last for good
 		a.setOutdated(r.Number)
-	default:
+	case mayLose:
+		err = fmt.Errorf("%w, and that file may have the last copy of a text", leftoverErr)
+	case indexed:
 		err = a.writeBeside(r, b)
+	default:
+		err = a.write(r, b)
 	}
 	if err != nil {
 		return err
@@ -291,6 +307,9 @@ func (a *Archive) Append(r *record.Round) error {
 
 // write stores the next round, whose encoding is b, and then its index entry.
 func (a *Archive) write(r *record.Round, b []byte) (err error) {
+	if err := a.InPlace(); err != nil {
+		return err
+	}
 	// Writing at known offsets replaces whatever a failed attempt left behind.
 	var framed []byte
 	if r.Complete() {
@@ -305,7 +324,7 @@ func (a *Archive) write(r *record.Round, b []byte) (err error) {
 		return err
 	}
 	entry := a.indexEntryFor(r, a.roundsEnd, len(framed))
-	if err := writeSynced(a.index, entry.bytes(), int64(r.Number)*indexEntrySize); err != nil {
+	if err := cmp.Or(writeSynced(a.index, entry.bytes(), int64(r.Number)*indexEntrySize), a.InPlace()); err != nil {
 		return err
 	}
 	a.roundsEnd += int64(len(framed))

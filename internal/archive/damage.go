@@ -143,6 +143,7 @@ func (a *Archive) locate(n uint64) (own original, unreadable bool, err error) {
 	rounds := &watchedReader{ReaderAt: io.NewSectionReader(a.rounds, 0, own.end)}
 	for o := a.nextOriginal(rounds, 0, own.offset); o.end > 0; o = a.nextOriginal(rounds, 0, o.end) {
 		switch {
+		case o.ofLaterEra: // an imitation, since every round in the archive is of an era that is known
 		case o.round.Number < n:
 			own.offset = o.end
 		case o.round.Number == n:

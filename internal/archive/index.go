@@ -2,15 +2,13 @@ package archive
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -107,8 +105,8 @@ func (a *Archive) readOriginal(n uint64) ([]byte, error) {
 func (a *Archive) read(n uint64) ([]byte, error) {
 	a.rewriteMu.RLock()
 	defer a.rewriteMu.RUnlock()
-	b, err := os.ReadFile(separatePath(a.dir, n))
-	if err = asDamage(n, err); errors.Is(err, fs.ErrNotExist) {
+	b, state, err := durable.Read(separatePath(a.dir, n))
+	if err = asDamage(n, err); state == durable.Absent {
 		b, err = a.readOriginal(n)
 	}
 	b, intact := spool.Salt(n).Cut(b)

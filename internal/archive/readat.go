@@ -1,10 +1,9 @@
 package archive
 
 import (
-	"errors"
-	"io/fs"
 	"os"
 
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
 )
 
@@ -24,11 +23,11 @@ func (a *Archive) ReadAt(n uint64, p []byte, offset int64) error {
 	}
 	a.rewriteMu.RLock()
 	defer a.rewriteMu.RUnlock()
-	separate, err := os.Open(separatePath(a.dir, n))
-	if err == nil {
+	separate, state, err := durable.Open(separatePath(a.dir, n), os.O_RDONLY)
+	if state == durable.Present {
 		defer separate.Close()
 		_, err = separate.ReadAt(p, spool.HeaderSize+offset)
-	} else if errors.Is(err, fs.ErrNotExist) {
+	} else if state == durable.Absent {
 		var e *indexEntry
 		if e, err = a.readIndex(n); err == nil {
 			_, err = a.rounds.ReadAt(p, e.Offset+spool.HeaderSize+offset)

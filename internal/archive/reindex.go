@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
@@ -24,9 +23,9 @@ func (a *Archive) reindex() error {
 	rounds := &watchedReader{ReaderAt: io.NewSectionReader(a.rounds, 0, size)}
 	ahead := a.nextOriginal(rounds, a.next, a.roundsEnd)
 	for n := a.next; ; n++ {
-		separate, err := os.ReadFile(separatePath(a.dir, n))
-		if rounds.err != nil || durable.Lost(err) {
-			return fmt.Errorf("its index ends before round %d, and %w from there on", a.next, errGone)
+		separate, _, err := durable.Read(separatePath(a.dir, n))
+		if err := cmp.Or(rounds.err, err); err != nil {
+			return fmt.Errorf("its index ends before round %d, and what follows cannot be read: %w", a.next, err)
 		}
 		if ahead.ofLaterEra {
 			return fmt.Errorf("round %d is of a later era: copy a newer federation.toml from another server", ahead.round.Number)
@@ -69,7 +68,7 @@ type original struct {
 	round       *record.Round // nil if there is none
 	offset, end int64
 	afterDamage bool // the search passed over more than zeros
-	ofLaterEra  bool // the round cannot be verified, since the federation's file is too old
+	ofLaterEra  bool // the round cannot be verified, since the federation's file is too old. It may be an imitation, so its length does not count
 }
 
 const (
@@ -91,7 +90,7 @@ func (a *Archive) nextOriginal(rounds io.ReaderAt, n uint64, from int64) origina
 				if r := a.cosigned(number, b); r != nil {
 					return original{r, offset, offset + spool.HeaderSize + int64(length), afterDamage, false}
 				} else if r, err := record.ParseRound(b); err == nil && r.OfLaterEra(a.Federation()) {
-					return original{round: r, ofLaterEra: true}
+					return original{round: r, offset: offset, end: offset + 1, ofLaterEra: true}
 				}
 			}
 			afterDamage = afterDamage || prefix[0] != 0

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/spool"
 )
 
 // failReads makes every read of a separate file fail with EIO, until the function that it returns is called.
@@ -192,5 +193,48 @@ func TestWithholdingAnUnreadableRoundEndsItsCopiesAndDownloads(t *testing.T) {
 	}
 	if a.ReadAt(1, make([]byte, 1), 0) == nil {
 		t.Error("a download goes on")
+	}
+}
+
+// A link to itself fails every read, though not as a bad sector does. So does a wrong owner, unless the test runs as root.
+func TestAFileApartThatCannotBeOpenedIsNotReplaced(t *testing.T) {
+	for _, when := range []string{"starting", "running"} {
+		dir, log := t.TempDir(), postsLog(1)
+		a, path, kept := open(t, dir), separatePath(dir, 0), filepath.Join(t.TempDir(), "kept")
+		check(t, a.Withhold(Withheld{{0, 2}: "why"}))
+		check(t, a.Append(log.Rounds[0]))
+		check(t, a.index.Truncate(0))
+		check(t, os.Rename(path, kept))
+		if err := os.Symlink(path, path); err != nil {
+			t.Skip(err)
+		}
+		if when == "starting" {
+			if b, err := Open(dir, secrets.Federation); err == nil {
+				b.Close()
+				t.Error("it opened without a round that it could not read")
+			}
+		} else if a.next, a.newest = 0, nil; a.Append(log.Without(log.Rounds[0], "", 3)) == nil {
+			t.Error("it took a copy that lacks a text in place of that file")
+		}
+		if _, err := os.Readlink(path); err != nil {
+			t.Fatalf("%s, it replaced the file", when)
+		}
+		check(t, os.Rename(kept, path))
+		wantRound(t, open(t, dir), log.Without(log.Rounds[0], "why", 2))
+	}
+}
+
+// Rounds 1 and 2 are damaged, and so are the index entries of rounds 1 to 3. A member has put an imitation in round 1.
+func TestAnImitationDoesNotEndTheSearchThatSparesSoundRounds(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(5)
+	a, imitation := open(t, dir), *logOf(2).Rounds[1]
+	imitation.Checkpoint = log.Rounds[1].Checkpoint
+	fill(t, a, log.Rounds)
+	flipAt(filepath.Join(dir, "rounds"), must.Get(a.readIndex(2)).end()-1)
+	must.Get(a.rounds.WriteAt(spool.Salt(1).Frame([]byte("damage"), imitation.Bytes()), must.Get(a.readIndex(1)).Offset))
+	must.Get(a.index.WriteAt(make([]byte, 3*indexEntrySize), indexEntrySize))
+	check(t, open(t, dir).Withhold(Withheld{{1, 2}: "why"}))
+	if !onDisk(dir, "worse 3") {
+		t.Error("a sound round is erased")
 	}
 }

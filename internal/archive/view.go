@@ -2,11 +2,10 @@ package archive
 
 import (
 	"bytes"
-	"errors"
 	"io"
-	"io/fs"
 	"os"
 
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
 )
 
@@ -38,10 +37,10 @@ func (a *Archive) viewOnDisk(n uint64, use func(*io.SectionReader) error) (intac
 	a.rewriteMu.RLock()
 	defer a.rewriteMu.RUnlock()
 	var encoded *io.SectionReader
-	if separate, err := os.Open(separatePath(a.dir, n)); err == nil {
+	if separate, state, _ := durable.Open(separatePath(a.dir, n), os.O_RDONLY); state == durable.Present {
 		defer separate.Close()
 		encoded, intact = spool.Salt(n).Section(separate, 0)
-	} else if errors.Is(err, fs.ErrNotExist) {
+	} else if state == durable.Absent {
 		if e, err := a.readIndex(n); err == nil {
 			encoded, intact = spool.Salt(n).Section(a.rounds, e.Offset)
 		}

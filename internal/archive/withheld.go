@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
 	"maps"
 	"os"
@@ -124,9 +123,12 @@ func (a *Archive) Revision() uint64 { return a.revision.Load() }
 // Rewritten returns when this copy of round n last lost or gained a text, or zero if it never did.
 // [Archive.Revision] has counted that change by then.
 func (a *Archive) Rewritten(n uint64) time.Time {
-	info, err := os.Stat(separatePath(a.dir, n))
-	if err != nil {
+	info, state, _ := durable.Stat(separatePath(a.dir, n))
+	switch state {
+	case durable.Absent:
 		return time.Time{}
+	case durable.Unknown: // so that no reader keeps a text that may be withheld
+		return time.Now().UTC()
 	}
 	a.appendMu.Lock()
 	defer a.appendMu.Unlock()
@@ -278,6 +280,9 @@ func separatePath(dir string, n uint64) string {
 }
 
 func (a *Archive) writeSeparate(n uint64, b []byte) error {
+	if err := a.InPlace(); err != nil {
+		return err
+	}
 	path := separatePath(a.dir, n)
 	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
@@ -302,7 +307,7 @@ func (a *Archive) eraseOriginal(n uint64) error {
 			}
 		}
 	}
-	return cmp.Or(writeErr, a.rounds.Truncate(a.roundsEnd), durable.Sync(a.rounds))
+	return cmp.Or(writeErr, a.rounds.Truncate(a.roundsEnd), durable.Sync(a.rounds), a.InPlace())
 }
 
 // blocks yields the offset of each of the disk's blocks in a range of a file, with zeros of its length.
@@ -328,10 +333,7 @@ func allZero(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
 // a round that Open has forgotten stays until that round is fetched.
 func (a *Archive) findGaps() error {
 	a.gaps = map[uint64]roundGaps{}
-	files, err := os.ReadDir(filepath.Join(a.dir, separateDir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
+	files, _, err := durable.List(filepath.Join(a.dir, separateDir))
 	for _, file := range files {
 		path := filepath.Join(a.dir, separateDir, file.Name())
 		if n, parseErr := strconv.ParseUint(file.Name(), 10, 64); parseErr != nil {
@@ -348,21 +350,20 @@ func (a *Archive) findGaps() error {
 }
 
 // leftover returns what is in the separate file of a forgotten round.
-func (a *Archive) leftover(n uint64) (*record.Round, error) {
-	framed, err := os.ReadFile(separatePath(a.dir, n))
-	if err != nil {
-		return nil, err
-	}
-	b, _ := spool.Salt(n).Cut(framed)
-	return record.ParseRound(b)
+func (a *Archive) leftover(n uint64) (*record.Round, durable.State, error) {
+	return durable.ReadChecked(separatePath(a.dir, n), func(framed []byte) (*record.Round, error) {
+		b, _ := spool.Salt(n).Cut(framed)
+		return record.ParseRound(b)
+	})
 }
 
 // withholdLeftover applies the list to that file. One that is unreadable waits for Append.
 func (a *Archive) withholdLeftover(n uint64) error {
-	r, err := a.leftover(n)
-	if _, unread := errors.AsType[*fs.PathError](err); unread {
+	r, state, _ := a.leftover(n)
+	switch state {
+	case durable.Absent, durable.Unknown:
 		return nil
-	} else if err != nil {
+	case durable.Damaged:
 		return shred(separatePath(a.dir, n))
 	}
 	old := r.Bytes()
@@ -383,14 +384,14 @@ func (a *Archive) readRound(n uint64) (*record.Round, error) {
 // Peek reads round n from the archive in dir, which may be in use, and changes nothing.
 // It also reports whether the round's original copy, with all its texts, reads back as overwritten.
 func Peek(dir string, n uint64) (r *record.Round, originalErased bool, err error) {
-	rounds, err := os.Open(filepath.Join(dir, "rounds"))
-	if err != nil {
-		return nil, false, err
+	rounds, state, err := durable.Open(filepath.Join(dir, roundsFile), os.O_RDONLY)
+	if state != durable.Present {
+		return nil, false, cmp.Or(err, ErrNotFound)
 	}
 	defer rounds.Close()
-	index, err := os.Open(filepath.Join(dir, "index"))
-	if err != nil {
-		return nil, false, err
+	index, state, err := durable.Open(filepath.Join(dir, indexFile), os.O_RDONLY)
+	if state != durable.Present {
+		return nil, false, cmp.Or(err, ErrNotFound)
 	}
 	defer index.Close()
 	info, err := index.Stat()

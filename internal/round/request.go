@@ -67,7 +67,7 @@ func (h *Host) RetryEachPeer(ctx context.Context, group *task.Group, pause time.
 func (r *Round) Fetch(
 	ctx context.Context, file string, request wire.Message, limit int, lie Lie, check func([]byte) bool,
 ) []byte {
-	if saved := r.read(file); saved != nil {
+	if saved, _ := r.read(file); saved != nil { // a peer has the same bytes as a file that cannot be read
 		if check(saved) {
 			return saved
 		}

@@ -98,9 +98,14 @@ const wideningPatience = 120
 // step nearer to reading them all. Its operator must not vote to void the round.
 func (r *Round) NoteTexts() { r.textsAt = r.Now() }
 
-// hasTexts reports whether this server has opened the posts, in this run or an earlier one.
+// hasTexts reports whether this server may have opened the posts, in this run or an earlier one.
 func (r *Round) hasTexts() bool {
-	return r.Since(r.textsAt) < wideningPatience*r.Federation.Pace() || r.record != nil || r.read(RecordFile) != nil
+	return r.Since(r.textsAt) < wideningPatience*r.Federation.Pace() || r.record != nil || r.mayHaveSaved(RecordFile)
+}
+
+func (r *Round) mayHaveSaved(file string) bool {
+	saved, err := r.read(file)
+	return saved != nil || err != nil
 }
 
 func (r *Round) hasConfirmedRecord() bool { return r.Confirmed() && r.recordHash == r.RecordHash }

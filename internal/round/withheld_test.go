@@ -1,7 +1,9 @@
 package round_test
 
 import (
+	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -90,5 +92,28 @@ func TestTrapAServerKeepsItsTextsUntilItHasTheRound(t *testing.T) {
 				s.T.Error("it keeps the unsigned record of a round that it has")
 			}
 		})
+	})
+}
+
+func TestTrapAnUnreadableRecordIsNotGivenUpForACopyThatLacksAText(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		whole := s.bulletin.Publish("the text")
+		less := s.bulletin.Without(whole, "a court order", 1)
+		s.decide(toPublish)
+		s.Do(func() { s.ReadErr = errors.New("input/output error") })
+		s.confirm(record.Record{}) // only a final round counts as published
+		s.log(ledger.Published{Round: number}, five...)
+		s.Do(func() {
+			s.replies = func(int, wire.Message) []wire.Message { return []wire.Message{&wire.Round{Bytes: less.Bytes()}} }
+		})
+		time.Sleep(time.Minute)
+		if synctest.Wait(); s.archive.NextRound() != number {
+			s.T.Fatal("it published the round without the text")
+		}
+		s.Do(func() { s.Files["record"], s.ReadErr = whole.Record.Marshal(), nil })
+		time.Sleep(time.Minute)
+		if synctest.Wait(); !s.stored().Complete() {
+			s.T.Error("it has lost the text")
+		}
 	})
 }

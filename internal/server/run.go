@@ -20,7 +20,7 @@ import (
 const shortageInterval = time.Second
 
 // Run runs a server until ctx ends, and then returns nil. It returns an error only if the
-// server cannot start, or has proof of a second history.
+// server cannot start, has proof of a second history, or has its data moved from under it.
 //
 // A server passes from one era to the next as it would restart, so that nothing in its
 // memory outlives an era. See "Eras" in docs/protocol/federation.md.

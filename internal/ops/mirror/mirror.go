@@ -3,6 +3,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ type Mirror struct {
 	archive        *archive.Archive
 	federationPath string // of the mirror's copy of the federation's file
 	withheld       *withhold.Keeper
-	unlock         func()
+	claim          *durable.Claim
 
 	saved *federation.Federation // as last written by copyRounds, which alone uses this
 
@@ -54,7 +55,7 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	unlock, err := durable.Lock(dir)
+	claim, err := durable.Hold(dir)
 	if errors.Is(err, durable.ErrLocked) {
 		return nil, fmt.Errorf("%s is in use by another process: stop that one, or choose another folder", dir)
 	} else if err != nil {
@@ -64,17 +65,17 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 	saved, loadErr := federation.Load(file)
 	if loadErr == nil {
 		if err := known.Merge(saved); err != nil {
-			unlock()
+			claim.Release()
 			return nil, err
 		}
 	}
 	a, err := archive.Open(filepath.Join(dir, "archive"), known.Federation())
 	if err != nil {
-		unlock()
+		claim.Release()
 		return nil, fmt.Errorf("%w; check the federation file, or choose an empty folder", err)
 	}
 	m := &Mirror{archive: a, federationPath: file,
-		withheld: withhold.NewKeeper(filepath.Join(homedir.HomeOf(dir), withhold.File)), unlock: unlock,
+		withheld: withhold.NewKeeper(filepath.Join(homedir.HomeOf(dir), withhold.File)), claim: claim,
 		questions: wait.NewPoll[bool](asksPerSecond, askBurst)}
 	err = m.withheld.Apply(a)
 	if err == nil && (loadErr != nil || saved.Era() < known.Federation().Era()) {
@@ -90,13 +91,16 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 // Archive returns the copy, for reading.
 func (m *Mirror) Archive() *archive.Archive { return m.archive }
 
+// InPlace fails with [durable.ErrGone] if the folder, its lock or its archive was moved, deleted or replaced.
+func (m *Mirror) InPlace() error { return cmp.Or(m.claim.Check(), m.archive.InPlace()) }
+
 // Close releases the folder.
 func (m *Mirror) Close() error {
-	defer m.unlock()
+	defer m.claim.Release()
 	return m.archive.Close()
 }
 
-// Run copies rounds from reader and serves them on listener until ctx ends.
+// Run copies rounds from reader and serves them on listener until ctx ends, or the folder is not in place.
 // While no server can be reached, it serves the rounds that it has, and calls none the newest.
 func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.Listener, log *slog.Logger) error {
 	if err := reader.Learn(m.archive.Federation()); err != nil {
@@ -112,6 +116,7 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { web.Serve(running, listener, handler); return nil })
 	group.Go(func() error { connlimit.TuneGC(running, 100); return nil })
+	group.Go(func() error { return durable.Watch(running, m.InPlace) })
 	group.Go(func() error { return m.copyRounds(running, reader, log) })
 	group.Go(func() error { m.reportProgress(running, reader, log); return nil })
 	group.Go(func() error { m.answerQuestions(running, reader); return nil })
@@ -220,8 +225,8 @@ func (m *Mirror) store(fed *federation.Federation, round *record.Round) error {
 // saveFederation keeps the eras and the moves that the mirror has learned. After a restart, the
 // addresses in the operator's file may all be out of use.
 func (m *Mirror) saveFederation(fed *federation.Federation) error {
-	if fed == m.saved {
-		return nil
+	if err := m.InPlace(); err != nil || fed == m.saved {
+		return err
 	}
 	if err := durable.WriteFile(m.federationPath, fed.Marshal()); err != nil {
 		return err

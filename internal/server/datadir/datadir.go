@@ -39,10 +39,11 @@ type Dir struct {
 	path   string
 	self   int
 	logger *slog.Logger
-	unlock func()
+	claim  *durable.Claim
 
 	wasEmpty bool     // there was no data folder at the start
 	warned   sync.Map // the parts of the folder that have had their warning
+	unread   sync.Map // by round, why its record could not be read at the last try
 }
 
 // Open locks the data folder, makes sure that it is this server's, and clears it of
@@ -53,7 +54,7 @@ func Open(path string, fed *federation.Federation, self int, logger *slog.Logger
 		return nil, fmt.Errorf("cannot create the data folder (%w): check the disk and its permissions", err)
 	}
 	var err error
-	d.unlock, err = durable.Lock(path)
+	d.claim, err = durable.Hold(path)
 	if errors.Is(err, durable.ErrLocked) {
 		return nil, fmt.Errorf("cannot use %s (%w): if that is `lanternwall withhold`, let it finish; "+
 			"if it is a server or a mirror, stop it first", path, err)
@@ -67,7 +68,7 @@ func Open(path string, fed *federation.Federation, self int, logger *slog.Logger
 		err = d.enterEra(fed)
 	}
 	if err != nil {
-		d.unlock()
+		d.Close()
 		return nil, err
 	}
 	return d, nil
@@ -83,7 +84,7 @@ func (d *Dir) takeOver(fed *federation.Federation) error {
 }
 
 // Close unlocks the folder.
-func (d *Dir) Close() { d.unlock() }
+func (d *Dir) Close() { d.claim.Release() }
 
 // Path returns the path of a file or folder in the data folder.
 func (d *Dir) Path(name string) string { return filepath.Join(d.path, name) }
@@ -134,9 +135,13 @@ func eraSnapshotFile(era int) string { return fmt.Sprint("bequest-", era) }
 // because a file that is missing or cut short looks like an earlier era's.
 func (d *Dir) enterEra(fed *federation.Federation) error {
 	path := d.Path(homedir.EraFile)
-	saved, unreadable := federation.Load(path)
-	missing := homedir.Missing(path)
-	if fed.Era() == 0 && missing || unreadable == nil && saved.EraID() == fed.EraID() {
+	saved, state, err := durable.ReadChecked(path, federation.Parse)
+	if durable.Lost(err) { // the file only repeats what the log and the federation's file say
+		state = durable.Damaged
+	} else if state == durable.Unknown {
+		return d.Unusable(err)
+	}
+	if fed.Era() == 0 && state == durable.Absent || state == durable.Present && saved.EraID() == fed.EraID() {
 		return nil
 	}
 	var ids [][32]byte
@@ -148,9 +153,13 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 	switch {
 	case errors.Is(err, order.ErrNoLog):
 		// Entering an era erases the snapshots of those before.
-		earlier = missing || unreadable == nil && fed.Extends(saved)
+		earlier = state == durable.Absent || state == durable.Present && fed.Extends(saved)
 		for era := range fed.Era() {
-			earlier = earlier || !homedir.Missing(d.EraSnapshotPath(era))
+			_, snapshot, err := durable.Stat(d.EraSnapshotPath(era))
+			if err != nil {
+				return d.Unusable(err)
+			}
+			earlier = earlier || snapshot == durable.Present
 		}
 	case err != nil:
 		return d.Unusable(err)
@@ -158,7 +167,7 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 		return fmt.Errorf("%s is damaged or missing, and the log beside it is of an era that %s lacks: "+
 			"copy a newer %[2]s from another server", path, homedir.FederationFile)
 	}
-	if !earlier || unreadable != nil && !missing {
+	if !earlier || state == durable.Damaged {
 		d.warn(homedir.EraFile, "the file is missing, corrupt or cut short", rewriteFile)
 	}
 	err = nil
@@ -185,7 +194,10 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 // EraseErasBefore destroys the sealing keys, roots and log in the data folder at path,
 // and the snapshots of the eras before era. Ledgers that the log has set aside are kept.
 func EraseErasBefore(path string, era int) error {
-	return errors.Join(eraseEras(path, era, math.MaxUint64), durable.Remove(filepath.Join(path, roundsDir)))
+	if err := eraseEras(path, era, math.MaxUint64); err != nil {
+		return err
+	}
+	return durable.Remove(filepath.Join(path, roundsDir))
 }
 
 // eraseEras is [EraseErasBefore], but spares the unsigned record of a round that is not before next.

@@ -3,8 +3,6 @@ package datadir
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -94,10 +92,7 @@ func eraseRoots(path string) error {
 
 // forRoots calls f with the path of each file of roots in the data folder at path.
 func forRoots(path string, f func(path string) error) error {
-	files, err := os.ReadDir(filepath.Join(path, RootsDir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
+	files, _, err := durable.List(filepath.Join(path, RootsDir))
 	for _, file := range files {
 		err = errors.Join(err, f(filepath.Join(path, RootsDir, file.Name())))
 	}

@@ -2,7 +2,6 @@ package datadir
 
 import (
 	"flag"
-	"log/slog"
 	"runtime"
 	"testing"
 	"time"
@@ -24,7 +23,7 @@ func BenchmarkRoots(b *testing.B) {
 		b.ReportMetric(1e9*(cputime.Seconds()-used)/float64(*dealings), name+"-cpu-ns")
 	}
 	for b.Loop() {
-		dir := &Dir{path: b.TempDir(), logger: slog.Default()}
+		dir := tempDir(b)
 		start := func() *roots.Store { return roots.New(dir.RoundFiles(nil), submission.MaxLife) }
 		store := start()
 		var dealt []*roots.Dealt

@@ -17,6 +17,7 @@ import (
 // A dealtFolder is a data folder with three dealings, which begin in round 5.
 type dealtFolder struct {
 	t        *testing.T
+	dir      *Dir
 	path     string
 	file     string // that has them
 	hashes   [][32]byte
@@ -24,7 +25,8 @@ type dealtFolder struct {
 }
 
 func newDealtFolder(t *testing.T) *dealtFolder {
-	f := &dealtFolder{t: t, path: t.TempDir()}
+	f := &dealtFolder{t: t, dir: tempDir(t)}
+	f.path, f.dir.logger = f.dir.path, slog.New(slog.NewTextHandler(&f.warnings, nil))
 	for store := f.start(); len(f.hashes) < 3; {
 		f.deal(store)
 	}
@@ -32,7 +34,7 @@ func newDealtFolder(t *testing.T) *dealtFolder {
 }
 
 func (f *dealtFolder) start() *roots.Store {
-	files := (&Dir{path: f.path, logger: slog.New(slog.NewTextHandler(&f.warnings, nil))}).RoundFiles(nil)
+	files := f.dir.RoundFiles(nil)
 	store := roots.New(files, submission.MaxLife)
 	store.StepTo(5)
 	f.file = must.Get(files.rootsPath(5*roots.FilesPerRound), store.Load(f.t.Context()))

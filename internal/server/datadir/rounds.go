@@ -5,13 +5,13 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
@@ -73,13 +73,29 @@ func (f *RoundFiles) Write(ctx context.Context, round uint64, file string, data 
 }
 
 func (f *RoundFiles) Read(round uint64, file string) ([]byte, error) {
-	data, err := os.ReadFile(f.path(round, file))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+	data, _, err := durable.Read(f.path(round, file))
+	if file == recordFile {
+		f.dir.noteRecordRead(round, err)
 	}
-	return data, nil
+	return data, err
+}
+
+func (d *Dir) noteRecordRead(round uint64, err error) {
+	if err == nil {
+		d.unread.Delete(round)
+		return
+	}
+	err = fmt.Errorf("%w, and that file may have the last copy of a text: mend the cause, or delete the file to do without it", err)
+	if _, again := d.unread.Swap(round, err); !again {
+		d.logger.Error("cannot read a round's record", "round", round, "error", err)
+	}
+}
+
+// UnreadRecord returns why the record of a round could not be read at the last try, or nil.
+func (d *Dir) UnreadRecord(round uint64) error {
+	found, _ := d.unread.Load(round)
+	err, _ := found.(error)
+	return err
 }
 
 func (f *RoundFiles) Failing() bool { return f.dir.Err() != nil }
@@ -99,28 +115,39 @@ func (f *RoundFiles) Erase(ctx context.Context, floor, next uint64) error {
 
 // eraseRounds is [RoundFiles.Erase] for the data folder at path.
 func eraseRounds(path string, floor, next uint64) error {
-	parent := filepath.Join(path, roundsDir)
-	folders, err := os.ReadDir(parent)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
+	folders, _, err := durable.List(filepath.Join(path, roundsDir))
 	for _, entry := range folders {
-		folder := filepath.Join(parent, entry.Name())
-		switch n, parseErr := strconv.ParseUint(entry.Name(), 10, 64); {
-		case parseErr != nil || n >= floor:
-		case n < next || !isFile(filepath.Join(folder, recordFile)):
-			err = errors.Join(err, EraseTexts(path, n), durable.Remove(folder))
-		default:
-			files, listErr := os.ReadDir(folder)
-			err = errors.Join(err, listErr)
-			for _, file := range files {
-				if !strings.HasPrefix(file.Name(), recordFile) {
-					err = errors.Join(err, durable.Remove(filepath.Join(folder, file.Name())))
-				}
-			}
+		if n, parseErr := strconv.ParseUint(entry.Name(), 10, 64); parseErr == nil && n < floor {
+			err = errors.Join(err, eraseRound(path, n, n >= next))
 		}
 	}
 	return err
+}
+
+// eraseRound destroys a round's folder. Its secrets go even if its record must stay, or cannot be erased.
+func eraseRound(path string, n uint64, spareRecord bool) error {
+	folder, hasRecord := filepath.Join(path, roundDir(n)), false
+	files, _, err := durable.List(folder)
+	if errors.Is(err, syscall.ENOTDIR) {
+		return durable.Remove(folder)
+	}
+	for _, file := range files {
+		if hasRecord = hasRecord || file.Name() == recordFile; !strings.HasPrefix(file.Name(), recordFile) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(folder, file.Name())))
+		}
+	}
+	if hasRecord && spareRecord && len(files) == 1 {
+		return nil
+	} else if hasRecord && spareRecord {
+		return errors.Join(err, durable.SyncDir(folder))
+	}
+	if err == nil {
+		err = EraseTexts(path, n)
+	}
+	if err != nil {
+		return err
+	}
+	return durable.Remove(folder)
 }
 
 // recordFile is round.RecordFile.
@@ -134,13 +161,8 @@ func EraseTexts(path string, round uint64) error {
 }
 
 func shred(path string) error {
-	if !isFile(path) {
-		return nil
+	if info, state, err := durable.Lstat(path); state != durable.Present || info.IsDir() {
+		return err
 	}
 	return durable.Shred(path, func() error { return durable.Remove(path) })
-}
-
-func isFile(path string) bool {
-	info, err := os.Lstat(path)
-	return err == nil && info.Mode().IsRegular()
 }

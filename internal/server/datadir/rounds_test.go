@@ -10,12 +10,21 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
+// tempDir returns an empty data folder, which is locked.
+func tempDir(t testing.TB) *Dir {
+	d := &Dir{path: t.TempDir(), logger: slog.New(slog.DiscardHandler)}
+	d.claim = must.Get(durable.Hold(d.path))
+	t.Cleanup(d.Close)
+	return d
+}
+
 // A round cuts its records up without looking at their length.
 func TestARoundGetsOnlyRecordsOfItsSize(t *testing.T) {
-	dir, identity := &Dir{path: t.TempDir()}, federationtest.New(federationtest.Options{}).Key(1).Identity
+	dir, identity := tempDir(t), federationtest.New(federationtest.Options{}).Key(1).Identity
 	files := dir.RoundFiles(identity)
 	files.Load(t.Context(), 5, "held", 3)
 	files.Append(t.Context(), 5, "held", nil, []byte("one"), []byte("no"), []byte("three"), []byte("two"))
@@ -29,7 +38,7 @@ func TestARoundGetsOnlyRecordsOfItsSize(t *testing.T) {
 }
 
 func TestOnlyTheRecordOutlastsErasureAndOnlyUntilTheArchiveHasIt(t *testing.T) {
-	files := (&Dir{path: t.TempDir()}).RoundFiles(nil)
+	files := tempDir(t).RoundFiles(nil)
 	for _, name := range []fileName{{4, round.RecordFile}, {5, round.RecordFile}, {5, "held"}, {6, "held"}, {7, "held"}} {
 		must.Get(0, files.Write(t.Context(), name.round, name.file, []byte("data")))
 	}
@@ -74,7 +83,7 @@ func TestTextsAreOverwrittenAfterACrashAndAtTheEndOfAnEra(t *testing.T) {
 		round.RecordFile + ".new": func(f *RoundFiles) error { return f.Write(t.Context(), 5, round.RecordFile, nil) },
 		round.RecordFile:          func(f *RoundFiles) error { return EraseErasBefore(f.dir.path, 1) },
 	} {
-		files := (&Dir{path: t.TempDir()}).RoundFiles(nil)
+		files := tempDir(t).RoundFiles(nil)
 		must.Get(0, files.Write(t.Context(), 5, file, []byte(text)))
 		old := must.Get(os.Open(files.path(5, file)))
 		defer old.Close()
@@ -86,7 +95,7 @@ func TestTextsAreOverwrittenAfterACrashAndAtTheEndOfAnEra(t *testing.T) {
 }
 
 func TestAnUnreadableFileIsNotTakenForAMissingOne(t *testing.T) {
-	files := (&Dir{path: t.TempDir()}).RoundFiles(nil)
+	files := tempDir(t).RoundFiles(nil)
 	if data, err := files.Read(5, "file"); data != nil || err != nil {
 		t.Errorf("a missing file: %q, %v", data, err)
 	}

@@ -1,13 +1,17 @@
 package durable
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
+
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 // ErrGone means that a path has stopped leading to the file that was opened there.
@@ -81,4 +85,19 @@ func Hold(dir string) (*Claim, error) {
 		return nil
 	})
 	return &Claim{lock}, nil
+}
+
+// watchInterval is how often [Watch] looks.
+const watchInterval = 250 * time.Millisecond
+
+// Watch repeats the checks until one fails with [ErrGone], and returns that error. It returns nil once ctx ends.
+func Watch(ctx context.Context, checks ...func() error) error {
+	for wait.Sleep(ctx, watchInterval) {
+		for _, check := range checks {
+			if err := check(); errors.Is(err, ErrGone) {
+				return fmt.Errorf("%w: put it back or finish moving it, and start again", err)
+			}
+		}
+	}
+	return nil
 }
