@@ -142,8 +142,17 @@ func (a *Archive) passUnread() error {
 	if a.nextOriginal(rounds, a.unreadTo, from).round != nil || rounds.err != nil {
 		return fmt.Errorf("%w at round %d, and the index may have lost later ones", errGone, a.unreadTo-1)
 	}
-	a.roundsEnd = max(size, from)
-	return nil
+	// What follows the last sound round is torn or corrupt. No entry will claim it, so its texts could not be withheld.
+	torn := from
+	for o := a.nextOriginal(rounds, 0, from); o.end > 0; o = a.nextOriginal(rounds, 0, o.end) {
+		if torn = max(torn, o.end); o.ofLaterEra { // it may be sound, and of any length
+			torn = size
+		}
+	}
+	if a.roundsEnd = max(size, from); rounds.err != nil {
+		return rounds.err
+	}
+	return a.zero(torn, size)
 }
 
 // claimedEnd returns where the last forgotten round that has a sound index entry ends. That is beyond

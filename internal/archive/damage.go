@@ -136,7 +136,7 @@ func (a *Archive) withholdDamaged(n uint64, unreadable bool) error {
 func (a *Archive) locate(n uint64) (own original, unreadable bool, err error) {
 	e, indexErr := a.readIndex(n) // once, since a failing disk may answer differently the next time
 	if indexErr == nil {
-		own.offset, own.end = e.Offset, e.end()
+		own.offset, own.end = a.start(n, e), e.end()
 	} else if own.offset, own.end, err = a.extent(n); err != nil {
 		return original{}, true, err
 	}
@@ -156,6 +156,15 @@ func (a *Archive) locate(n uint64) (own original, unreadable bool, err error) {
 		err = rounds.err
 	}
 	return own, rounds.err != nil, err
+}
+
+// start returns where round n's part of "rounds" begins, given its entry. That includes any bytes after the
+// round before it, where an archive from the last release may have a torn copy of round n.
+func (a *Archive) start(n uint64, e *indexEntry) int64 {
+	if before, err := a.readIndex(n - 1); err == nil { // which fails for round 0
+		return min(e.Offset, before.end())
+	}
+	return e.Offset
 }
 
 // extent returns where in "rounds" the original copy of round n lies. Without the round's index entry,
@@ -183,7 +192,7 @@ func (a *Archive) extent(n uint64) (from, to int64, err error) {
 	if err != nil {
 		return 0, 0, err
 	} else if first == int64(n) && before != nil {
-		return before.Offset, before.end(), nil
+		return a.start(n, before), before.end(), nil
 	} else if before != nil {
 		from = before.end()
 	}

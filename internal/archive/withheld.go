@@ -2,13 +2,8 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
-	"fmt"
-	"io"
-	"iter"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -53,12 +48,26 @@ func (a *Archive) Gaps(limit int) (gaps []Gap, total int) {
 	return gaps, total
 }
 
+// Notices returns the posts for which the archive has its operator's notice, whatever the list says.
+func (a *Archive) Notices() Withheld {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	notices := Withheld{}
+	for _, round := range a.gaps {
+		for _, gap := range round.listed {
+			notices[Place{gap.Round, gap.Post}] = gap.Reason
+		}
+	}
+	return notices
+}
+
 // MaxGaps is the most that [Archive.Gaps] lists of one round.
 const MaxGaps = 100
 
 // roundGaps is what stays in memory of a round that lacks texts.
 type roundGaps struct {
 	first      []Gap // at most MaxGaps
+	listed     []Gap // all that are withheld here
 	total      int
 	needsFetch bool // the round lacks a text that is not withheld here
 	unlisted   int  // how many such texts
@@ -98,6 +107,8 @@ func gapsIn(r *record.Round) (gaps roundGaps) {
 			gaps.total++
 			if notice.Reason == "" {
 				gaps.needsFetch, gaps.unlisted = true, gaps.unlisted+1
+			} else {
+				gaps.listed = append(gaps.listed, Gap{r.Number, i + 1, notice.Reason})
 			}
 			if len(gaps.first) < MaxGaps {
 				gaps.first = append(gaps.first, Gap{r.Number, i + 1, notice.Reason})
@@ -287,47 +298,8 @@ func (a *Archive) writeSeparate(n uint64, b []byte) error {
 	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return durable.Shred(path, func() error { return durable.WriteFile(path, spool.Salt(n).Frame(nil, b)) })
+	return durable.ShredUnshared(path, func() error { return durable.WriteFile(path, spool.Salt(n).Frame(nil, b)) })
 }
-
-// eraseOriginal overwrites a round's original copy in "rounds". It also drops whatever a
-// failed or forgotten Append has left at the end of that file.
-func (a *Archive) eraseOriginal(n uint64) error {
-	own, _, err := a.locate(n)
-	if err != nil {
-		return err
-	}
-	var writeErr error
-	for at, piece := range blocks(own.offset, own.end) {
-		if _, readErr := a.rounds.ReadAt(piece, at); readErr != nil || !allZero(piece) {
-			clear(piece)
-			// Nobody can read a bad sector, so it need not take the zeros.
-			if _, failed := a.rounds.WriteAt(piece, at); !durable.Lost(readErr) {
-				writeErr = cmp.Or(writeErr, failed)
-			}
-		}
-	}
-	return cmp.Or(writeErr, a.rounds.Truncate(a.roundsEnd), durable.Sync(a.rounds), a.InPlace())
-}
-
-// blocks yields the offset of each of the disk's blocks in a range of a file, with zeros of its length.
-func blocks(from, to int64) iter.Seq2[int64, []byte] {
-	return func(yield func(int64, []byte) bool) {
-		for from < to {
-			length := min(to-from, durable.BlockSize-from%durable.BlockSize)
-			if !yield(from, make([]byte, length)) {
-				return
-			}
-			from += length
-		}
-	}
-}
-
-func shred(path string) error {
-	return durable.Shred(path, func() error { return durable.Remove(path) })
-}
-
-func allZero(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
 
 // findGaps looks through the separate files for gaps. It removes those of torn writes. The file of
 // a round that Open has forgotten stays until that round is fetched.
@@ -379,47 +351,4 @@ func (a *Archive) readRound(n uint64) (*record.Round, error) {
 		return nil, err
 	}
 	return record.ParseRound(b)
-}
-
-// Peek reads round n from the archive in dir, which may be in use, and changes nothing.
-// It also reports whether the round's original copy, with all its texts, reads back as overwritten.
-func Peek(dir string, n uint64) (r *record.Round, originalErased bool, err error) {
-	rounds, state, err := durable.Open(filepath.Join(dir, roundsFile), os.O_RDONLY)
-	if state != durable.Present {
-		return nil, false, cmp.Or(err, ErrNotFound)
-	}
-	defer rounds.Close()
-	index, state, err := durable.Open(filepath.Join(dir, indexFile), os.O_RDONLY)
-	if state != durable.Present {
-		return nil, false, cmp.Or(err, ErrNotFound)
-	}
-	defer index.Close()
-	info, err := index.Stat()
-	if err != nil || n >= uint64(info.Size()/indexEntrySize) {
-		return nil, false, cmp.Or(err, ErrNotFound)
-	}
-	a := &Archive{dir: dir, rounds: rounds, index: index, next: uint64(info.Size() / indexEntrySize), damaged: map[uint64]bool{}}
-	if a.roundsEnd, err = rounds.Seek(0, io.SeekEnd); err != nil {
-		return nil, false, err
-	}
-	if r, err = a.readRound(n); err != nil {
-		return nil, false, fmt.Errorf("cannot read the archive in %s: %w", dir, err)
-	}
-	// The zeros may not have been synced yet. If that fails, the text comes back.
-	if originalErased, err = a.originalErased(n); !originalErased || durable.SyncDir(rounds.Name()) != nil {
-		return r, false, err
-	}
-	originalErased, err = a.originalErased(n)
-	return r, originalErased, err
-}
-
-// originalErased reports whether round n's original copy reads as zeros. What cannot be read may come back.
-func (a *Archive) originalErased(n uint64) (bool, error) {
-	from, to, err := a.extent(n)
-	for at, piece := range blocks(from, to) {
-		if _, err := a.rounds.ReadAt(piece, at); err != nil || !allZero(piece) {
-			return false, nil
-		}
-	}
-	return err == nil, err
 }

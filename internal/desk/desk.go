@@ -10,12 +10,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -60,7 +58,7 @@ func Open(fed *federation.Federation, o Options) (*Desk, error) {
 	}
 	s := site.Site{Archive: m.Archive(), URL: cmp.Or(strings.TrimSuffix(o.URL, "/"), "http://"+o.Listener.Addr().String())}
 	if s.Token, err = loadToken(filepath.Join(o.Dir, tokenFile)); err == nil {
-		s.Notebook, err = notebook.Open(filepath.Join(o.Dir, notebookFile))
+		s.Notebook, err = notebook.Open(filepath.Join(o.Dir, notebookFile), m.InPlace)
 	}
 	if err == nil && o.Reindex {
 		err = durable.Remove(filepath.Join(o.Dir, indexDir))
@@ -76,8 +74,8 @@ func Open(fed *federation.Federation, o Options) (*Desk, error) {
 
 func loadToken(path string) (string, error) {
 	fresh := rand.Text()
-	b, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	b, state, err := durable.Read(path)
+	if state == durable.Absent {
 		return fresh, durable.WriteFile(path, []byte(fresh+"\n"))
 	}
 	token := strings.TrimSpace(string(b))

@@ -68,7 +68,7 @@ func (t transport) RoundTrip(r *http.Request) (*http.Response, error) { return t
 func TestAWebhookIsPatientAndMissesNothing(t *testing.T) {
 	defer func(real http.RoundTripper) { webhookClient.Transport = real }(webhookClient.Transport)
 	synctest.Test(t, func(t *testing.T) {
-		s := &site.Site{Index: must.Get(index.Open(t.TempDir())), Notebook: must.Get(notebook.Open(filepath.Join(t.TempDir(), "n")))}
+		s := &site.Site{Index: must.Get(index.Open(t.TempDir())), Notebook: must.Get(notebook.Open(filepath.Join(t.TempDir(), "n"), func() error { return nil }))}
 		defer s.Index.Close()
 		save := func(searches map[string]notebook.Search) {
 			must.Get(0, s.Notebook.Change(func(c *notebook.Contents) error { c.Searches = searches; return nil }))

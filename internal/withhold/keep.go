@@ -32,10 +32,11 @@ type Keeper struct {
 	path      string
 	confirmed atomic.Bool
 
-	mu          sync.Mutex
-	archive     *archive.Archive
-	own, logged List             // as last read; own stands in for a file that cannot be read
-	applied     archive.Withheld // nil unless the archive obeys it
+	mu           sync.Mutex
+	archive      *archive.Archive
+	file, logged List             // as last read; file stands in for one that cannot be read
+	own          List             // file, with the archive's notices
+	applied      archive.Withheld // nil unless the archive obeys it
 }
 
 // NewKeeper returns a keeper of the list at path.
@@ -46,7 +47,7 @@ func (k *Keeper) Apply(a *archive.Archive) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.archive, k.applied = a, nil
-	if err := k.load(); err != nil && k.own == nil { // otherwise Watch reports it
+	if err := k.load(); err != nil && k.file == nil { // otherwise Watch reports it
 		return err
 	}
 	return k.erase()
@@ -55,8 +56,9 @@ func (k *Keeper) Apply(a *archive.Archive) error {
 func (k *Keeper) load() error {
 	list, err := Load(k.path)
 	if err == nil {
-		k.own = list
+		k.file = list
 	}
+	k.own = k.file.withNotices(k.archive.Notices())
 	return err
 }
 
@@ -97,11 +99,11 @@ func (k *Keeper) refresh() (archive.Withheld, error) {
 	return k.applied, err
 }
 
-// saveLearnt adds to the file what the ledger has taught, so that commands and the next start see it.
+// saveLearnt adds to the file what the ledger and the archive have taught, so that commands and the next start see it.
 func (k *Keeper) saveLearnt() error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.logged == nil || maps.Equal(k.own, k.own.merged(k.logged)) {
+	if maps.Equal(k.file, k.own) && (k.logged == nil || maps.Equal(k.own, k.own.merged(k.logged))) {
 		return nil
 	}
 	unlock, err := Lock(k.archive.Dir())

@@ -88,3 +88,40 @@ func TestARoundThatLacksMoreIsAskedForAtOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) { synctest.Test(t, test) })
 	}
 }
+
+func TestOnlyALiftingBringsATextBack(t *testing.T) {
+	secrets, dir := federationtest.New(federationtest.Options{}), t.TempDir()
+	a, path, place := must.Get(archive.Open(dir, secrets.Federation)), filepath.Join(dir, File), archive.Place{Post: 1}
+	must.Get(0, errors.Join(a.Withhold(archive.Withheld{place: "why"}), a.Append(recordtest.New(secrets).Publish("a text")), a.Close()))
+	a = must.Get(archive.Open(dir, secrets.Federation))
+	defer a.Close()
+
+	k := NewKeeper(path)
+	must.Get(0, k.Apply(a))
+	for _, state := range []string{"missing", "emptied"} {
+		if must.Get(k.refresh()); a.Wanted() != nil {
+			t.Fatalf("with the list %s, the text is wanted back", state)
+		}
+		if must.Get(0, k.saveLearnt()); must.Get(Load(path))[place].Reason != "why" {
+			t.Fatalf("the list stays %s, so nothing can be undone", state)
+		}
+		must.Get(0, Save(path, List{}))
+	}
+	must.Get(0, Save(path, List{place: {Serial: 2}}))
+	if must.Get(k.refresh()); a.Wanted() == nil {
+		t.Error("a lifting does nothing")
+	}
+}
+
+func TestAHeadingInTwoSpellingsIsRefused(t *testing.T) {
+	const entry = "\nround = 1\npost = 1\nreason = 'why'\n"
+	for text, sound := range map[string]bool{
+		"[[Withheld]]" + entry:                          true,
+		"[[withheld]]" + entry + "[[Withheld]]" + entry: false,
+		"[[withheld]]" + entry + "Post = 2\n":           false,
+	} {
+		if _, err := parse([]byte(text)); sound != (err == nil) {
+			t.Errorf("%q gave %v", text, err)
+		}
+	}
+}

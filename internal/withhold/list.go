@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -84,6 +83,17 @@ func (l List) merged(logged List) List {
 	return merged
 }
 
+// withNotices returns the list with each post that it says nothing of, and that the archive has the operator's
+// notice for. So a list that is lost, old or cut down lifts nothing.
+func (l List) withNotices(notices archive.Withheld) List {
+	all := List{}
+	for place, reason := range notices {
+		all[place] = Entry{Reason: reason}
+	}
+	maps.Copy(all, l)
+	return all
+}
+
 // Unlogged returns the entries that the ledger's list must still be given.
 func (l List) Unlogged(logged List) List {
 	changes := l.merged(logged)
@@ -137,12 +147,13 @@ func parse(text []byte) (List, error) {
 
 // Load reads a list. The list is empty only if its folder has nothing of that name, not even a link.
 func Load(path string) (list List, err error) {
-	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		if _, err := os.Stat(filepath.Dir(path)); err == nil {
+	text, state, err := durable.Read(path)
+	if state == durable.Absent {
+		if _, folder, _ := durable.Stat(filepath.Dir(path)); folder == durable.Present {
 			return List{}, nil
 		}
+		err = fs.ErrNotExist
 	}
-	text, err := os.ReadFile(path)
 	if err == nil {
 		list, err = parse(text)
 	}

@@ -14,9 +14,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/url"
-	"os"
 	"path/filepath"
 	"unicode"
 
@@ -69,10 +67,10 @@ func Open(dir string) (*Index, error) {
 	return x, nil
 }
 
-// Exists reports whether dir has an index.
+// Exists reports whether dir may have an index.
 func Exists(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, file))
-	return !errors.Is(err, fs.ErrNotExist)
+	_, state, _ := durable.Stat(filepath.Join(dir, file))
+	return state != durable.Absent
 }
 
 func damaged(err error) bool {

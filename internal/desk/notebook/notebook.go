@@ -3,12 +3,10 @@
 package notebook
 
 import (
+	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -48,18 +46,20 @@ type Search struct {
 // A Notebook is safe for concurrent use. Its file must have one user at a time.
 type Notebook struct {
 	path     string
+	inPlace  func() error
 	changing sync.Mutex
 	contents atomic.Pointer[Contents]
 }
 
-// Open reads the notebook at path, or starts one. If path is a link, it stays one.
-func Open(path string) (*Notebook, error) {
-	n, c := &Notebook{path: path}, new(Contents)
+// Open reads the notebook at path, or starts one. If path is a link, it stays one. A change
+// neither starts nor succeeds while inPlace fails, which says that the folder may have another user.
+func Open(path string, inPlace func() error) (*Notebook, error) {
+	n, c := &Notebook{path: path, inPlace: inPlace}, new(Contents)
 	n.contents.Store(c)
-	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+	b, state, err := durable.Read(path)
+	if state == durable.Absent {
 		return n, nil
 	}
-	b, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(b, c)
 	}
@@ -87,13 +87,13 @@ func (n *Notebook) Change(change func(*Contents) error) error {
 	c := &Contents{version, map[index.Key]Mark{}, map[string]Search{}}
 	maps.Copy(c.Marks, n.Read().Marks)
 	maps.Copy(c.Searches, n.Read().Searches)
-	if err := change(c); err != nil {
+	if err := cmp.Or(n.inPlace(), change(c)); err != nil {
 		return err
 	}
 	maps.DeleteFunc(c.Marks, func(_ index.Key, m Mark) bool { return !m.Starred && !m.Hidden && m.Note == "" })
 	b, err := json.MarshalIndent(c, "", " ")
 	if err == nil {
-		err = durable.WriteFile(n.path, b)
+		err = cmp.Or(durable.WriteFile(n.path, b), n.inPlace())
 	}
 	if err == nil {
 		n.contents.Store(c)

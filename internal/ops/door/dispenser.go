@@ -23,6 +23,7 @@ import (
 // they share its syncs. It holds none in advance, so a crash loses only those that were being sent.
 type dispenser struct {
 	dir      string
+	claim    *durable.Claim
 	fed      *federation.Federation
 	newsroom federation.Newsroom
 	limit    int
@@ -44,9 +45,9 @@ type answer struct {
 }
 
 func startDispenser(
-	dir string, f *federation.Federation, newsroom federation.Newsroom, limit int, logger *slog.Logger,
+	dir string, claim *durable.Claim, f *federation.Federation, newsroom federation.Newsroom, limit int, logger *slog.Logger,
 ) (d *dispenser, err error) {
-	d = &dispenser{dir: dir, fed: f, newsroom: newsroom, limit: limit, logger: logger,
+	d = &dispenser{dir: dir, claim: claim, fed: f, newsroom: newsroom, limit: limit, logger: logger,
 		requests: make(chan chan<- answer), stopping: make(chan struct{}), stopped: make(chan struct{})}
 	if d.tally, err = loadTally(dir); err != nil {
 		return nil, err
@@ -107,12 +108,20 @@ func (d *dispenser) othersWaiting() (waiting []chan<- answer) {
 func (d *dispenser) take(wanted int) (invitations []*federation.Invitation, why refusal) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if !d.inPlace() {
+		return nil, outOfOrder
+	}
 	t := d.tally.at(time.Now())
 	allowed := min(wanted, d.limit-t.Today)
 	stocks := d.openStocks(t)
 	defer closeAll(stocks)
+	why = outOfStock
 	for _, s := range stocks {
-		invitations = append(invitations, d.draw(s, t, allowed-len(invitations))...)
+		drawn, err := d.draw(s, t, allowed-len(invitations))
+		if invitations = append(invitations, drawn...); err != nil {
+			d.warn("cannot read a stock: check the disk, or add another stock", err)
+			why = outOfOrder
+		}
 	}
 	t.Today += len(invitations)
 	if t.Day != d.tally.Day || !maps.Equal(t.Given, d.tally.Given) {
@@ -130,19 +139,30 @@ func (d *dispenser) take(wanted int) (invitations []*federation.Invitation, why 
 			os.Remove(s.Name()) // if that fails, only zeros are left
 		}
 	}
-	if t.Today >= d.limit {
+	if !d.inPlace() {
+		return nil, outOfOrder
+	} else if t.Today >= d.limit {
 		return invitations, limitReached
 	}
-	return invitations, outOfStock
+	return invitations, why
+}
+
+// inPlace reports whether the folder is still this door's alone. A second door would give the same invitations.
+func (d *dispenser) inPlace() bool {
+	err := d.claim.Check()
+	if err != nil {
+		d.warn("the door has lost its lock on its folder, so nobody can join: start it again", err)
+	}
+	return err == nil
 }
 
 // draw moves the tally past the next n good invitations of a stock, or as many as it has, and returns them.
-func (d *dispenser) draw(s *stock, t tally, n int) (invitations []*federation.Invitation) {
+// It stops at one that it cannot read, because all that it passes is erased.
+func (d *dispenser) draw(s *stock, t tally, n int) (invitations []*federation.Invitation, _ error) {
 	for ; len(invitations) < n && t.Given[s.id] < s.count; t.Given[s.id]++ {
 		entry, err := s.read(t.Given[s.id])
-		if err != nil && !durable.Lost(err) {
-			d.warn("cannot read a stock", err)
-			break
+		if err != nil {
+			return invitations, err
 		}
 		if invitation, err := federation.RestoreInvitation(d.fed, d.newsroom.Key, entry); err != nil {
 			d.warn("a stock has damaged invitations, which are skipped: check the disk", fmt.Errorf("%s: %w", s.Name(), err))
@@ -150,12 +170,12 @@ func (d *dispenser) draw(s *stock, t tally, n int) (invitations []*federation.In
 			invitations = append(invitations, invitation)
 		}
 	}
-	return invitations
+	return invitations, nil
 }
 
 // openStocks opens the stocks that can be used, the oldest first. It moves the tally past all that is erased.
 func (d *dispenser) openStocks(t tally) (stocks []*stock) {
-	files, err := os.ReadDir(d.dir)
+	files, _, err := durable.List(d.dir)
 	problems, prefix := []error{err}, headerPrefix(d.fed, d.newsroom.Key)
 	for _, file := range files {
 		if !strings.HasSuffix(file.Name(), stockSuffix) {

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -29,7 +28,7 @@ type Door struct {
 	Newsroom   federation.Newsroom
 
 	dispenser *dispenser
-	unlock    func()
+	claim     *durable.Claim
 }
 
 // Open opens a folder that [Prepare] has made. Stocks may be added to it at any time.
@@ -45,13 +44,13 @@ func Open(dir string, dailyLimit int, logger *slog.Logger) (d *Door, err error) 
 	if d.Federation, err = homedir.ReadFile(filepath.Join(dir, homedir.FederationFile), federation.Parse, advice); err != nil {
 		return nil, err
 	}
-	if d.unlock, err = durable.Lock(dir); errors.Is(err, durable.ErrLocked) {
+	if d.claim, err = durable.Hold(dir); errors.Is(err, durable.ErrLocked) {
 		return nil, fmt.Errorf("a door is already running in %s: stop it, or give this one a stock of its own", dir)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: let this user write to %s", err, dir)
 	}
-	if d.dispenser, err = startDispenser(dir, d.Federation, d.Newsroom, dailyLimit, logger); err != nil {
-		d.unlock()
+	if d.dispenser, err = startDispenser(dir, d.claim, d.Federation, d.Newsroom, dailyLimit, logger); err != nil {
+		d.claim.Release()
 		return nil, err
 	}
 	if d.Federation.Tables == federation.Whole {
@@ -63,7 +62,7 @@ func Open(dir string, dailyLimit int, logger *slog.Logger) (d *Door, err error) 
 // Close releases the folder. Requests that come later are refused.
 func (d *Door) Close() {
 	d.dispenser.stop()
-	d.unlock()
+	d.claim.Release()
 }
 
 // Counts returns how many invitations are in stock, and how many have been given today.
@@ -72,10 +71,14 @@ func (d *Door) Counts() (inStock, givenToday int) { return d.dispenser.counts() 
 // Prepare puts the public files that a door needs into dir. It refuses the folder of anyone else.
 func Prepare(dir string, f *federation.Federation, newsroom federation.Newsroom) error {
 	card, file := filepath.Join(dir, CardFile), filepath.Join(dir, homedir.FederationFile)
-	if old, err := os.ReadFile(card); err == nil && !bytes.Equal(old, newsroom.Marshal()) {
+	if old, state, err := durable.Read(card); err != nil {
+		return fmt.Errorf("%w: let this user read %s, or choose another folder", err, dir)
+	} else if state == durable.Present && !bytes.Equal(old, newsroom.Marshal()) {
 		return fmt.Errorf("%s is not this newsroom's card: choose another folder", card)
 	}
-	if old, err := federation.Load(file); err == nil && old.ID() != f.ID() {
+	if old, state, err := durable.ReadChecked(file, federation.Parse); state == durable.Unknown {
+		return fmt.Errorf("%w: let this user read %s, or choose another folder", err, dir)
+	} else if state == durable.Present && old.ID() != f.ID() {
 		return fmt.Errorf("%s is of another federation: choose another folder", file)
 	}
 	err := durable.MkdirAll(dir)

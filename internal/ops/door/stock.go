@@ -75,8 +75,10 @@ type stock struct {
 }
 
 func openStock(path string, prefix []byte) (*stock, error) {
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
+	file, state, err := durable.Open(path, os.O_RDWR)
+	if state == durable.Absent {
+		return nil, fmt.Errorf("%s has just been removed", path)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: let the door's user read and write it", err)
 	}
 	s := &stock{File: file}

@@ -2,11 +2,8 @@ package door
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -31,8 +28,8 @@ type tally struct {
 func loadTally(dir string) (tally, error) {
 	path := filepath.Join(dir, tallyFile)
 	var t tally
-	file, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	file, state, err := durable.Read(path)
+	if state == durable.Absent {
 		return tally{Format: tallyFormat}, nil
 	} else if err != nil {
 		return t, fmt.Errorf("%w: let the door's user read it", err)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,7 +17,6 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -46,15 +44,18 @@ var (
 type NewsroomClient struct {
 	fed         *federation.Federation
 	key         ed25519.PrivateKey
-	lastPrinted int // the last serial printed, as far as the folder knows
+	lastPrinted int   // the last serial printed, as far as the folder knows
+	printedErr  error // why it does not know
 	stocks      []ledger.SerialRange
 }
 
 // OpenNewsroomClient reads the newsroom's folder. It connects to nothing.
 func OpenNewsroomClient(home string, f *federation.Federation) (*NewsroomClient, error) {
 	key, err := readNewsroomKey(home)
-	next, _ := homedir.ReadFile(filepath.Join(home, serialFile), parseSerial, "") // without it, none counts as printed
-	return &NewsroomClient{f, key, max(next-1, 0), readStocks(home)}, err
+	// Cancelling needs neither of these files. Without the stocks, a list is only longer.
+	next, _, printedErr := readSerial(home)
+	stocks, _ := readStocks(home)
+	return &NewsroomClient{f, key, max(next-1, 0), printedErr, stocks}, err
 }
 
 // requestAll runs exchange with each server. It returns the results of the exchanges that
@@ -244,7 +245,7 @@ func (c *NewsroomClient) print(out io.Writer, first int, f *wire.InvitationState
 		case serial <= f.Quota && slices.ContainsFunc(c.stocks, func(s ledger.SerialRange) bool { return s.First <= serial && serial <= s.Last }):
 			state = inStock
 		case invitationState != federation.InvitationUnused:
-		case serial > c.lastPrinted:
+		case serial > c.lastPrinted && c.printedErr == nil:
 			state = "not printed"
 		case serial > f.Quota:
 			state = "unused, and beyond the quota"
@@ -264,6 +265,9 @@ func (c *NewsroomClient) print(out io.Writer, first int, f *wire.InvitationState
 		}
 		return fmt.Sprintf("%d-%d\t%s", r.First, r.Last, r.state)
 	})
+	if c.printedErr != nil {
+		fmt.Fprintf(w, "\nThis folder cannot tell which invitations were printed (%v), so any that is unused may have been.\n", c.printedErr)
+	}
 	return w.Flush()
 }
 

@@ -49,10 +49,20 @@ func writeSerial(home string, next int) error {
 	return durable.WriteFile(filepath.Join(home, serialFile), fmt.Appendf(nil, "%s%d\n", serialPrefix, next))
 }
 
+// readSerial returns the next serial to print, or else an error.
+func readSerial(home string) (int, durable.State, error) {
+	path := filepath.Join(home, serialFile)
+	next, state, err := durable.ReadChecked(path, parseSerial)
+	if state == durable.Absent {
+		err = fmt.Errorf("%s is missing", path)
+	}
+	return next, state, err
+}
+
 func parseSerial(data []byte) (int, error) {
 	next, err := strconv.Atoi(strings.TrimSuffix(strings.TrimPrefix(string(data), serialPrefix), "\n"))
 	if err != nil || next < 1 || string(data) != fmt.Sprintf("%s%d\n", serialPrefix, next) {
-		return 0, errors.New("it is damaged")
+		return 0, errors.New("it has no serial")
 	}
 	return next, nil
 }
@@ -84,11 +94,12 @@ func reserveSerials(home string, from, count int, prepare func(ledger.SerialRang
 	}
 	defer unlock()
 
-	next, err := homedir.ReadFile(filepath.Join(home, serialFile), parseSerial,
-		"say where to go on with --from, above every serial ever printed")
+	next, state, err := readSerial(home)
 	switch {
+	case state == durable.Unknown:
+		return serials, fmt.Errorf("%w: let this user read that file, or check the disk", err)
 	case from == 0 && err != nil:
-		return serials, err
+		return serials, fmt.Errorf("%w: say where to go on with --from, above every serial ever printed", err)
 	case from == 0:
 		from = next
 	case from < max(next, 1):

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -33,7 +32,9 @@ type StockOrder struct {
 
 // CheckNoKey refuses a door's folder that has a newsroom's key in it.
 func CheckNoKey(dir string) error {
-	if _, err := os.Lstat(filepath.Join(dir, newsroomKeyFile)); err == nil {
+	if _, state, err := durable.Lstat(filepath.Join(dir, newsroomKeyFile)); err != nil {
+		return fmt.Errorf("%w: let this user read %s, or choose another folder", err, dir)
+	} else if state == durable.Present {
 		return fmt.Errorf("%s has the newsroom's key, which must stay off the door's machine: "+
 			"give the door a folder of its own, with `lanternwall newsroom stock --out DIR`", dir)
 	}
@@ -103,22 +104,26 @@ func (c *NewsroomClient) checkUsable(ctx context.Context, serials ledger.SerialR
 }
 
 func noteStock(home string, serials ledger.SerialRange) error {
+	stocks, err := readStocks(home)
+	if err != nil {
+		return fmt.Errorf("%w: let this user read that file, or check the disk", err)
+	}
 	var file []byte
-	for _, s := range append(readStocks(home), serials) {
+	for _, s := range append(stocks, serials) {
 		file = fmt.Appendf(file, stockLine, s.First, s.Last)
 	}
 	return durable.WriteFile(filepath.Join(home, stocksFile), file)
 }
 
-func readStocks(home string) (stocks []ledger.SerialRange) {
-	file, _ := os.ReadFile(filepath.Join(home, stocksFile)) // without it, a list is only longer
+func readStocks(home string) (stocks []ledger.SerialRange, err error) {
+	file, _, err := durable.Read(filepath.Join(home, stocksFile))
 	for line := range strings.Lines(string(file)) {
 		var s ledger.SerialRange
 		if _, err := fmt.Sscanf(line, stockLine, &s.First, &s.Last); err == nil {
 			stocks = append(stocks, s)
 		}
 	}
-	return stocks
+	return stocks, err
 }
 
 // describeStock counts a stock's invitations by their state. They are used in random order, so their runs would fill pages.

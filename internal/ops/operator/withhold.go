@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -46,13 +45,17 @@ func (h archiveHome) archivePath() string { return filepath.Join(h.data, "archiv
 func lockArchiveHome(home string) (h archiveHome, unlock func(), err error) {
 	home = homedir.HomeOf(home)
 	h = archiveHome{home, home}
-	if _, err := os.Stat(filepath.Join(home, homedir.SettingsFile)); err == nil {
+	if _, settings, err := durable.Lstat(filepath.Join(home, homedir.SettingsFile)); err != nil {
+		return h, nil, fmt.Errorf("%w: check --home and the disk, and run this as the one who runs the server or mirror, with sudo -u", err)
+	} else if settings == durable.Present {
 		h.data = filepath.Join(home, homedir.DataDir)
 	}
-	info, err := os.Stat(h.archivePath())
-	if errors.Is(err, fs.ErrNotExist) {
+	info, state, err := durable.Stat(h.archivePath())
+	if state == durable.Absent {
 		return h, nil, fmt.Errorf("%s holds no rounds: give --home the folder of a server or a mirror that has run",
 			home)
+	} else if err != nil && !errors.Is(err, fs.ErrPermission) {
+		return h, nil, fmt.Errorf("%w: check the disk and its mount", err)
 	} else if err != nil || !ownedByUser(info) { // the server could not read files that another user wrote
 		return h, nil, fmt.Errorf("%s belongs to another user: run this as the one who runs the server or mirror, with sudo -u",
 			home)
@@ -84,7 +87,7 @@ func Withhold(ctx context.Context, home string, place archive.Place, reason stri
 	if err != nil {
 		return "", err
 	}
-	r, _, err := archive.Peek(h.archivePath(), place.Round)
+	r, vacated, err := archive.Peek(h.archivePath(), place.Round)
 	switch {
 	case errors.Is(err, archive.ErrNotFound):
 		return "", fmt.Errorf("round %d is not here: check the number in the post's address, /round/ROUND/post/POST; if this copy is still catching up, try again when it has that round",
@@ -94,6 +97,9 @@ func Withhold(ctx context.Context, home string, place archive.Place, reason stri
 	case place.Post < 1 || place.Post > len(r.Posts):
 		return "", fmt.Errorf("round %d has no post %d (it has %d, counted from 1): check the numbers in the post's address, /round/ROUND/post/POST",
 			place.Round, place.Post, len(r.Posts))
+	}
+	if err := archive.CheckUnshared(h.archivePath()); err != nil && !vacated {
+		return "", fmt.Errorf("nothing is withheld yet: %w", err)
 	}
 	if err := h.awaitPublished(ctx, place.Round); err != nil {
 		return "", err

@@ -68,7 +68,7 @@ func (f *RoundFiles) Write(ctx context.Context, round uint64, file string, data 
 		if err := shred(path + ".new"); err != nil { // left by a crash; WriteFile would only truncate it
 			return err
 		}
-		return durable.Shred(path, func() error { return durable.WriteFile(path, data) })
+		return shredAfter(path, func() error { return durable.WriteFile(path, data) })
 	})
 }
 
@@ -164,5 +164,13 @@ func shred(path string) error {
 	if info, state, err := durable.Lstat(path); state != durable.Present || info.IsDir() {
 		return err
 	}
-	return durable.Shred(path, func() error { return durable.Remove(path) })
+	return shredAfter(path, func() error { return durable.Remove(path) })
+}
+
+// shredAfter overwrites a secret under all its names. A record is no secret, so a copy that links to it is spared.
+func shredAfter(path string, unlink func() error) error {
+	if filepath.Base(path) == recordFile {
+		return durable.ShredUnshared(path, unlink)
+	}
+	return durable.Shred(path, unlink)
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"regexp"
 	"runtime"
 
@@ -139,7 +138,7 @@ func (f Front) Save(path string) error { return saveTOML(path, frontFile{frontVe
 // LoadFront reads a front's file.
 func LoadFront(path string) (Front, error) {
 	f, err := ReadFile(path, parseFront, "give the file that `lanternwall front add` wrote")
-	if info, statErr := os.Stat(path); err == nil && statErr == nil && info.Mode()&0o006 != 0 && runtime.GOOS != "windows" {
+	if info, state, _ := durable.Stat(path); err == nil && state == durable.Present && info.Mode()&0o006 != 0 && runtime.GOOS != "windows" {
 		return f, fmt.Errorf("every user can open %s, which is secret: run chmod 600 on it", path)
 	}
 	return f, err

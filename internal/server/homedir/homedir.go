@@ -3,10 +3,7 @@
 package homedir
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
@@ -98,8 +95,8 @@ func (c Contents) MayRun() bool {
 
 // Missing reports whether a file or folder is known not to exist.
 func Missing(path string) bool {
-	_, err := os.Stat(path)
-	return errors.Is(err, fs.ErrNotExist)
+	_, state, _ := durable.Stat(path)
+	return state == durable.Absent
 }
 
 // WriteHome creates a home folder with server.key and server.toml in it.
@@ -127,8 +124,8 @@ func PermitNewKey(dir string) error {
 
 // ReadFile parses one of an operator's files. If it cannot, the error ends with advice.
 func ReadFile[T any](path string, parse func([]byte) (T, error), advice string) (value T, err error) {
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	data, state, err := durable.Read(path)
+	if state == durable.Absent {
 		return value, fmt.Errorf("%s is missing: %s", path, advice)
 	}
 	if err == nil {
@@ -144,7 +141,9 @@ func ReadFile[T any](path string, parse func([]byte) (T, error), advice string) 
 // newer addresses, or a later era, they are kept.
 func SaveFederation(path string, f *federation.Federation) error {
 	newest := federation.NewDirectory(f)
-	if old, err := federation.Load(path); err == nil && old.ID() == f.ID() {
+	if old, state, err := durable.ReadChecked(path, federation.Parse); state == durable.Unknown {
+		return fmt.Errorf("cannot replace %s (%w): check the disk and its permissions", path, err)
+	} else if state == durable.Present && old.ID() == f.ID() {
 		newest = federation.NewDirectory(old)
 		if err := newest.Merge(f); err != nil {
 			return err

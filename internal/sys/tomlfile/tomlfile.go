@@ -3,8 +3,11 @@ package tomlfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -27,6 +30,30 @@ func Decode(text []byte, file any) error {
 		cause, _, _ := strings.Cut(strings.TrimPrefix(bad.Error(), "toml: "), " into ") // the rest names Go's types
 		return fmt.Errorf("line %d, %#.80q: %s; a setting comes once, with text in straight quotes, and a number, true or false in none",
 			line, bytes.TrimSpace(lines[min(line, len(lines))-1]), cause)
+	}
+	var asWritten any
+	if err == nil {
+		err = toml.Unmarshal(text, &asWritten)
+	}
+	return cmp.Or(err, checkSpellings(asWritten))
+}
+
+// checkSpellings refuses two names that differ only in case. The decoder takes both for one setting, and keeps the last.
+func checkSpellings(value any) (err error) {
+	switch value := value.(type) {
+	case []any:
+		for _, item := range value {
+			err = cmp.Or(err, checkSpellings(item))
+		}
+	case map[string]any:
+		spellings := map[string]string{}
+		for _, name := range slices.Sorted(maps.Keys(value)) {
+			lower := strings.ToLower(name)
+			if other, twice := spellings[lower]; twice {
+				return fmt.Errorf("it has both %s and %s: write each as %s", other, name, lower)
+			}
+			spellings[lower], err = name, cmp.Or(err, checkSpellings(value[name]))
+		}
 	}
 	return err
 }
