@@ -94,12 +94,18 @@ func verifyCheckpoint(fed *federation.Federation, number uint64, want, checkpoin
 // OfLaterEra reports whether the round seems to be of an era that fed lacks. Its checkpoint does not cover it
 // by fed's rules, yet three of fed's servers have signed that checkpoint for this round's number.
 func (r *Round) OfLaterEra(fed *federation.Federation) bool {
-	body, lines, _ := splitCheckpoint(r.Checkpoint)
+	body, vouched := signedByThree(fed, r.Checkpoint)
+	return vouched && bytes.HasPrefix(body, fmt.Appendf(nil, "%s\n%d\n", fed.Origin(), r.Number+1)) &&
+		!slices.Equal(body, r.checkpointBody(fed, r.Proof))
+}
+
+// signedByThree returns a checkpoint's body, and whether more of fed's servers have signed it than can be faulty.
+func signedByThree(fed *federation.Federation, checkpoint []byte) (body []byte, _ bool) {
+	body, lines, _ := splitCheckpoint(checkpoint)
 	signers := slices.DeleteFunc(signersOf(lines), func(server int) bool {
 		return verifyWitnessLine(fed, server, body, lines[server-1]) != nil
 	})
-	return len(signers) > federation.Faulty && bytes.HasPrefix(body, fmt.Appendf(nil, "%s\n%d\n", fed.Origin(), r.Number+1)) &&
-		!slices.Equal(body, r.checkpointBody(fed, r.Proof))
+	return body, len(signers) > federation.Faulty
 }
 
 // ErrOtherFederation is returned for a round whose checkpoint names another log.

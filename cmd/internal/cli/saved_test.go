@@ -118,3 +118,24 @@ func TestWhatAnEditorAddsIsNoPartOfAPassphrase(t *testing.T) {
 		}
 	}
 }
+
+func TestATrueProofOfALaterEraIsNotCalledFalse(t *testing.T) {
+	old := federationtest.New(federationtest.Options{})
+	log := recordtest.New(old)
+	log.Publish("first")
+	log.Federation = old.Replaced(1, 1)
+	later := tlogProof(log.Federation, log.Publish("later"))
+	if out := verified(t, old.Marshal(), later); !strings.Contains(out, "cannot be checked") {
+		t.Errorf("with the old file: %s", out)
+	}
+	if out := verified(t, log.Federation.Marshal(), later); !strings.Contains(out, "Verified for") {
+		t.Errorf("with a fresh file: %s", out)
+	}
+	for seat := 2; seat <= 5; seat++ {
+		log.Federation = log.Federation.Replaced(seat, uint64(seat))
+		later = tlogProof(log.Federation, log.Publish("by strangers"))
+	}
+	if out := verified(t, old.Marshal(), later); !strings.Contains(out, "does NOT verify") {
+		t.Errorf("with too few signers that the file knows: %s", out)
+	}
+}

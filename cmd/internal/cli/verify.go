@@ -79,7 +79,9 @@ func verifyProof(w io.Writer, fed *federation.Federation, seen history, p *proof
 		path = append(path, hash)
 	}
 	signers, err := record.VerifyLeaf(fed, p.Index, p.ExtraData, path, p.Checkpoint)
-	if err != nil {
+	if errors.Is(err, record.ErrUnknownSigner) && fed.At(p.Index).Era() == fed.Era() {
+		return errMaybeOldFile
+	} else if err != nil {
 		return err
 	}
 	s, err := record.Summarize(p.ExtraData)
