@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternwall/lanternwall/cmd/internal/cli"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/sys/shell"
@@ -80,6 +81,7 @@ func changeCommand(use, short string, a *operator.ChangeRequest) *cobra.Command 
 	cmd.Flags().DurationVar(&a.Period, "period", 0, operator.PeriodHelp+" (default: as before)")
 	cmd.Flags().IntVar(&a.MinCrowd, "min-crowd", 0,
 		"the new least crowd for which a round is opened (default: as before)")
+	cli.NotZero(cmd, "period", "min-crowd")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		result, err := operator.VoteForChange(cmd.Context(), *home, *a)
 		if err == nil {

@@ -34,6 +34,7 @@ whoever has it can join that many times. Give each stock to one door only.`,
 	cmd.Flags().IntVar(&order.Count, "count", 0, "make `N` invitations")
 	cmd.Flags().StringVar(&order.Out, "out", "door", "the door's folder, `DIR`")
 	cmd.Flags().IntVar(&order.From, "from", 0, fromUsage)
+	cli.NotZero(cmd, "from")
 	cmd.Flags().BoolVar(&order.Offline, "offline", false, "do not ask the servers, as on a machine without a network")
 	cmd.MarkFlagRequired("count")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -82,6 +83,7 @@ Whoever controls this machine can read what is posted through its page. See docs
 	cmd.Flags().StringVar(&flags.https.Authority, "authority", "", "the `URL` of an ACME directory, in place of Let's Encrypt")
 	cmd.Flags().StringVar(&flags.listen, "listen", "", "listen at `HOST:PORT` (default :443 with --host, or else 127.0.0.1:7414)")
 	cmd.Flags().StringVar(&flags.metrics, "metrics", "127.0.0.1:7415", "serve /metrics at `HOST:PORT`, unless that is empty")
+	cli.MayBeEmpty(cmd, "metrics")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := operator.CheckNoKey(*home); err != nil {
 			return err

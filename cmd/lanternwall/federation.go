@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternwall/lanternwall/cmd/internal/cli"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
@@ -168,6 +169,7 @@ it next starts. The other servers and running clients then follow by themselves.
 	cmd.Flags().StringVar(&to.Host, "host", "", "the new `HOST` name or address (default: as before)")
 	cmd.Flags().IntVar(&to.Port, "port", 0, "the first of its ports (default: as before)")
 	cmd.Flags().StringVar(&to.URL, "url", "", "the bulletin's public `URL`, if a proxy serves it (default: as before)")
+	cli.NotZero(cmd, "port")
 	cmd.MarkFlagsOneRequired("host", "port", "url")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := operator.Move(cmd.OutOrStdout(), *home, to, time.Now()); err != nil {

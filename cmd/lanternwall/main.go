@@ -11,12 +11,14 @@ import (
 	"github.com/lanternwall/lanternwall/cmd/internal/serve"
 )
 
-func main() {
+func main() { cli.Main(program()) }
+
+func program() *cobra.Command {
 	root := cli.Root("To see it work on this machine, run: lanternwall demo", mirrorCommand(), deskCommand())
 	cli.Group(root, "For operators and newsrooms:", initCommand(), ceremonyCommand(), federationCommand(),
 		serve.Command(), frontCommand(), statusCommand(), resumeCommand(), voteCommand(), withholdCommand(), newsroomCommand(), doorCommand())
 	cli.Group(root, "To try it:", demoCommand())
-	cli.Main(root)
+	return root
 }
 
 func folderFlag(cmd *cobra.Command, whose string) *string {

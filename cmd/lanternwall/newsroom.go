@@ -2,10 +2,12 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternwall/lanternwall/cmd/internal/cli"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 )
@@ -56,6 +58,7 @@ With --page each is a link, which a source can open on a phone with nothing to i
 	file := cmd.Flags().String("federation", "federation.toml", "the federation's `FILE`")
 	count := cmd.Flags().Int("count", 1, "how many to print")
 	from := cmd.Flags().Int("from", 0, fromUsage)
+	cli.NotZero(cmd, "from")
 	page := cmd.Flags().String("page", "", "print links to this `URL`, where you host the client for browsers")
 	codes := cmd.Flags().String("qr", "", "also write each link as a QR code, into `DIR`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -72,25 +75,27 @@ With --page each is a link, which a source can open on a phone with nothing to i
 		if err != nil {
 			return err
 		}
+		last := invitations[len(invitations)-1].Serial
 		for _, invitation := range invitations {
-			text := invitation.String()
-			if *page != "" {
-				text = invitation.Link(*page)
-			}
-			if _, err := fmt.Fprintln(cmd.OutOrStdout(), text); err != nil {
-				return err
-			}
-			if *codes != "" {
-				path := filepath.Join(*codes, fmt.Sprintf("%d.png", invitation.Serial))
-				if err := operator.WriteQR(path, text); err != nil {
-					return err
-				}
+			if err := printInvitation(cmd.OutOrStdout(), invitation, *page, *codes); err != nil {
+				return fmt.Errorf("%w. Serials %d to %d were not printed in full, yet count as used, so that none is ever printed twice: "+
+					"mend that, and invite again; if that passes your quota, ask the operators to raise it", err, invitation.Serial, last)
 			}
 		}
-		last := invitations[len(invitations)-1].Serial
 		cmd.PrintErrf("Printed serials %d to %d for %s. They need a quota of at least %d.\n",
 			invitations[0].Serial, last, fed.Name, last)
 		return nil
 	}
 	return cmd
+}
+
+func printInvitation(out io.Writer, invitation *federation.Invitation, page, codes string) error {
+	text := invitation.String()
+	if page != "" {
+		text = invitation.Link(page)
+	}
+	if _, err := fmt.Fprintln(out, text); err != nil || codes == "" {
+		return err
+	}
+	return operator.WriteQR(filepath.Join(codes, fmt.Sprintf("%d.png", invitation.Serial)), text)
 }

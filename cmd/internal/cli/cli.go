@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -25,17 +26,21 @@ func Root(about string, forReaders ...*cobra.Command) *cobra.Command {
 	return root
 }
 
-// Group adds commands under a title.
+// Group adds commands under a title, and makes their flags strict.
 func Group(root *cobra.Command, title string, commands ...*cobra.Command) {
 	root.AddGroup(&cobra.Group{ID: title, Title: title})
 	for _, c := range commands {
 		c.GroupID = title
+		makeStrict(c)
 		root.AddCommand(c)
 	}
 }
 
 // errCtrlC ends a command's context when a person has interrupted it, and not the system.
 var errCtrlC = fmt.Errorf("interrupted: %w", context.Canceled)
+
+// slowStop is how long a command may take to stop, before it says that it is stopping.
+const slowStop = 10 * time.Second
 
 // Main runs a program.
 func Main(root *cobra.Command) {
@@ -50,6 +55,8 @@ func Main(root *cobra.Command) {
 			stop(errCtrlC)
 		}
 		stop(nil)
+		time.Sleep(slowStop)
+		fmt.Fprintln(os.Stderr, root.Name()+": still finishing what it had begun; a second Ctrl-C or SIGTERM ends it at once")
 	}()
 	root.SilenceUsage, root.SilenceErrors = true, true
 	argsAccepted := false

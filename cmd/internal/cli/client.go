@@ -39,7 +39,7 @@ func clientCommand() *cobra.Command {
 				}
 			}
 			return flags.unlock(cmd.Context(), func(passphrase string) error {
-				if err := flags.checkProxy(cmd, passphrase); err != nil {
+				if err := flags.checkProxy(passphrase); err != nil {
 					return err
 				}
 				cfg := client.Config{Passphrase: passphrase, Proxy: flags.proxy, WebSocket: flags.webSocket}

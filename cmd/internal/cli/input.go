@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -9,10 +11,10 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/textfile"
 )
 
-// argumentOrInput returns the argument if there is one. If not, it returns what atPrompt gets from a
+// argumentOrInput returns the argument if there is one, other than "-". If not, it returns what atPrompt gets from a
 // terminal, or all of any other input. Both keep the text out of the shell's history and the list of processes.
 func argumentOrInput(cmd *cobra.Command, args []string, atPrompt func(context.Context) (string, error)) (string, error) {
-	if len(args) > 0 {
+	if len(args) > 0 && args[0] != "-" {
 		return args[0], nil
 	} else if atTerminal() {
 		return atPrompt(cmd.Context())
@@ -22,6 +24,8 @@ func argumentOrInput(cmd *cobra.Command, args []string, atPrompt func(context.Co
 	})
 	if len(text) > maxInput {
 		return "", errTooMuchInput
+	} else if bytes.Contains(text, []byte("\ufffd")) { // what a decoder puts for anything that it cannot read
+		return "", errors.New("some characters of the input are damaged, so nothing was done: type them again, and save the text as UTF-8")
 	}
 	return string(text), err
 }

@@ -35,7 +35,7 @@ func joinCommand() *cobra.Command {
 					return err
 				}
 			}
-			if err := flags.checkProxy(cmd, cfg.Passphrase); err != nil {
+			if err := flags.checkProxy(cfg.Passphrase); err != nil {
 				return err
 			}
 			dir, err := client.OpenDir(flags.home)
@@ -90,12 +90,15 @@ func join(cmd *cobra.Command, cfg client.Config, invitation string) error {
 	steps, done := make(chan string), make(chan error)
 	cfg.OnJoin = func(step string) { steps <- step }
 	go func() { done <- client.Join(cmd.Context(), cfg, invitation) }()
-	for n := 1; ; {
+	reminder := time.Tick(5 * time.Second)
+	for seen := map[string]bool{}; ; {
 		select {
 		case step := <-steps:
-			fmt.Fprintf(cmd.ErrOrStderr(), "Step %d of 2: %s ...\n", n, step)
-			n++
-		case <-time.After(5 * time.Second):
+			if !seen[step] { // each new attempt goes through the same steps
+				seen[step] = true
+				fmt.Fprintf(cmd.ErrOrStderr(), "Step %d of 2: %s ...\n", len(seen), step)
+			}
+		case <-reminder:
 			fmt.Fprintln(cmd.ErrOrStderr(), "  still trying; a slow network can take a minute or two")
 		case err := <-done:
 			return err

@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/internal/sys/textfile"
@@ -43,6 +45,9 @@ func newPassphrase(ctx context.Context, file string) (string, error) {
 		passphrase, _, err := readPassphrase(file)
 		if err != nil {
 			return "", err
+		}
+		if strings.ContainsFunc(passphrase, func(r rune) bool { return r == utf8.RuneError || unicode.IsControl(r) && r != '\t' }) {
+			return "", errors.New("that passphrase could never be typed: put its words on one line, and save the file as UTF-8")
 		}
 		return passphrase, client.CheckPassphrase(passphrase)
 	}

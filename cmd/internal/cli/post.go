@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -23,16 +24,24 @@ func postCommand() *cobra.Command {
 		Use:   "post [TEXT]",
 		Short: "Hand a text to your running client, and wait until it is published",
 		Long: "Hand a text of up to 160 bytes to your running client, and wait until it is published.\n" +
-			"Without an argument the text is read from the input, which keeps it out of your shell's\n" +
+			"Without an argument, or with -, the text is read from the input, which keeps it out of your shell's\n" +
 			"history, and from other users of this machine. A terminal shows the text, and asks before it goes.\n" +
 			"Invisible characters and odd spaces are removed, since they can show whose copy a text came from.\n\n" +
 			"The post waits while the crowd is small, and for a while after the client's first round.\n" +
 			"Ctrl-C cancels it, until the cut-off of its round. So does --cancel, from another terminal.\n\n" +
 			"A post that would be risky to send again is kept, and the command fails. --kept shows each\n" +
 			"such post, and asks what to do with it.",
-		Args: func(_ *cobra.Command, args []string) error {
-			if len(args) > 1 {
+		Args: func(cmd *cobra.Command, args []string) error {
+			switch {
+			case len(args) == 0:
+			case cancel:
+				return errors.New("--cancel takes no text, since it cancels every post that is waiting: to cancel only one, use the client's page")
+			case kept:
+				return errors.New("--kept takes no text, since it asks about each kept post: leave the text out")
+			case len(args) > 1:
 				return errors.New("that is more than one text: put quotes around the whole post")
+			case noWait && cmd.ArgsLenAtDash() != 0 && slices.Contains(switchWords, strings.ToLower(args[0])):
+				return errors.New("--no-wait takes no value: leave it out to wait, or put -- before a post that is only that word")
 			}
 			return nil
 		},
@@ -78,9 +87,13 @@ func postCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "do not wait although the client has only just started")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "post nothing, and cancel every post that is waiting")
 	cmd.Flags().BoolVar(&kept, "kept", false, "post nothing, and ask about each post that is kept until you decide")
-	cmd.MarkFlagsMutuallyExclusive("cancel", "kept")
+	cmd.MarkFlagsMutuallyExclusive("cancel", "kept", "crowd")
+	cmd.MarkFlagsMutuallyExclusive("cancel", "kept", "no-wait")
 	return cmd
 }
+
+// switchWords are what people write after a flag, to turn it on or off.
+var switchWords = []string{"true", "false", "yes", "no", "on", "off", "1", "0"}
 
 // askForPost returns a prepared text, once its author has seen all of it and said so.
 func askForPost(ctx context.Context) (string, error) {

@@ -6,19 +6,15 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/spf13/cobra"
-
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/sys/envproxy"
 )
 
 // checkProxy refuses to let a client connect directly if its owner may think that it will not. A client
 // takes its proxy only from --proxy, which the folder remembers: an environment is too easily lost.
-func (f *clientFlags) checkProxy(cmd *cobra.Command, passphrase string) error {
+func (f *clientFlags) checkProxy(passphrase string) error {
 	if f.proxy != "" {
 		return nil
-	} else if cmd.Flags().Changed("proxy") {
-		return errors.New("--proxy is empty, so nothing was sent: give a URL like socks5://127.0.0.1:9050, or none")
 	}
 	variable, _ := envproxy.Check()
 	if variable == "" {
