@@ -2,6 +2,7 @@ package bulletin
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -49,6 +50,32 @@ func (r *Reader) refreshAddresses(ctx context.Context, failed int) {
 	for source := range r.sources {
 		go r.learnFrom(ctx, r.url(source))
 	}
+}
+
+// lookFor asks every server where a source is that has failed at url, and waits for the answer.
+func (r *Reader) lookFor(ctx context.Context, source int, url string) {
+	ctx, cancel := context.WithTimeout(ctx, lastServersTimeout/2) // which leaves time to ask it there
+	defer cancel()
+	var asking sync.WaitGroup
+	for other := range r.sources {
+		asking.Go(func() {
+			if r.learnFrom(ctx, r.url(other)); r.url(source) != url {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+}
+
+// mayLookFor reports whether it is time to ask again where a source is, for the sake of a text.
+func (r *Reader) mayLookFor(source int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.urls != nil || time.Since(r.lookedFor[source]) < hurriedInterval {
+		return false
+	}
+	r.lookedFor[source] = time.Now()
+	return true
 }
 
 // losingTouch reports whether more servers fail than can be faulty, one is left to ask, and the last

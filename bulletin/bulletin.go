@@ -11,6 +11,7 @@
 package bulletin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -77,6 +79,7 @@ type Reader struct {
 	mu           sync.Mutex
 	lastRefresh  time.Time
 	failedAt     [federation.Size]time.Time // when each server last failed
+	lookedFor    [federation.Size]time.Time // when each server was last looked for, because a text was missing
 	refreshedFor [federation.Size]time.Time // when each server's failure last asked for a refresh of the addresses
 }
 
@@ -116,7 +119,7 @@ func (r *Reader) latest(caller context.Context) (*record.Round, error) {
 		go func() { results <- r.query(ctx, i, request{latest: true}) }()
 	}
 	var newest result
-	var failure error
+	var failures []result
 	var slowest time.Duration
 	var timeout *time.Timer
 	answered, replied := 0, map[int]bool{}
@@ -128,7 +131,7 @@ func (r *Reader) latest(caller context.Context) (*record.Round, error) {
 		a := <-results
 		switch replied[a.source] = true; {
 		case a.err != nil && !errors.Is(a.err, ErrNotPublished):
-			failure = moreUsefulError(failure, a.err)
+			failures = noteFailure(failures, a)
 			go r.queryAfter(ctx, reaskDelay, a.source, request{latest: true}, results)
 		case a.err == nil && (newest.round == nil || a.round.Number > newest.round.Number):
 			newest = a
@@ -143,10 +146,10 @@ func (r *Reader) latest(caller context.Context) (*record.Round, error) {
 	case caller.Err() != nil:
 		return nil, caller.Err()
 	case answered == 0:
-		return nil, failure
+		return nil, r.mostUseful(failures)
 	case answered <= r.maxFaulty:
 		return nil, unsureError{fmt.Errorf("only %d of the servers answered, too few to tell which round is newest: %w",
-			answered, failure)}
+			answered, r.mostUseful(failures))}
 	case newest.round == nil:
 		return nil, ErrNotPublished
 	}
@@ -213,7 +216,7 @@ func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Rou
 	}
 	results := make(chan result, r.sources)
 	retryAt := make([]time.Time, r.sources)
-	var failure error
+	var failures []result
 	freshest := &NotPublishedError{math.MaxInt64}
 	replied, missing := map[int]bool{}, map[int]bool{} // empty for a caller who waits
 	for inFlight := 0; len(replied) < r.sources && !r.forked.Load(); {
@@ -245,7 +248,7 @@ func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Rou
 					r.refreshAddresses(caller, a.source)
 				}
 			case !errors.Is(a.err, ErrNotPublished):
-				failure = moreUsefulError(failure, a.err)
+				failures = noteFailure(failures, a)
 			default:
 				absent, _ := errors.AsType[*NotPublishedError](a.err)
 				missing[a.source], freshest.Age = true, min(freshest.Age, absent.Age)
@@ -255,7 +258,7 @@ func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Rou
 			return nil, fmt.Errorf("round %d is %w", req.number, freshest)
 		}
 	}
-	return nil, failure
+	return nil, r.mostUseful(failures)
 }
 
 // An unsureError is an [ErrUnsure] in its own words.
@@ -263,15 +266,27 @@ type unsureError struct{ error }
 
 func (e unsureError) Unwrap() []error { return []error{ErrUnsure, e.error} }
 
-// moreUsefulError picks the more useful of two failures to report: a wrong federation
-// file explains most, and a server that is unsure explains more than one that is down.
-func moreUsefulError(earlier, later error) error {
-	for _, useful := range []error{record.ErrOtherFederation, ErrUnsure} {
-		if errors.Is(later, useful) {
-			break
-		} else if errors.Is(earlier, useful) {
-			return earlier
+// noteFailure keeps each source's last failure, the newest first.
+func noteFailure(failures []result, a result) []result {
+	return slices.Insert(slices.DeleteFunc(failures, func(f result) bool { return f.source == a.source }), 0, a)
+}
+
+// mostUseful picks the failure to report. A wrong federation file explains most, if more sources
+// point to it than can be lying. A server that is unsure explains more than one that is down.
+func (r *Reader) mostUseful(failures []result) error {
+	var strangers, unsure, others []error
+	for _, f := range failures {
+		switch {
+		case errors.Is(f.err, record.ErrOtherFederation):
+			strangers = append(strangers, f.err)
+		case errors.Is(f.err, ErrUnsure):
+			unsure = append(unsure, f.err)
+		default:
+			others = append(others, f.err)
 		}
 	}
-	return later
+	if len(strangers) > r.maxFaulty {
+		return strangers[0]
+	}
+	return cmp.Or(slices.Concat(unsure, others, strangers)...)
 }

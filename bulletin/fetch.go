@@ -97,9 +97,9 @@ var errBehind = errors.New("answered with HTTP status 503: it lacks the round, a
 const maxHeaders = 64 << 10
 
 // defaultTransport is much like [http.DefaultTransport], but for that limit, and that it passes over no proxy.
+// It speaks only HTTP/1.1, in which a request that times out ends its connection. HTTP/2 would use a dead one again.
 var defaultTransport http.RoundTripper = &http.Transport{
 	Proxy: envproxy.For, DialContext: (&net.Dialer{Timeout: requestTimeout}).DialContext,
-	ForceAttemptHTTP2:   true,
 	TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: 3 * requestTimeout, MaxResponseHeaderBytes: maxHeaders,
 }
 

@@ -26,7 +26,7 @@ func (r *Reader) Published(ctx context.Context, n uint64) (bool, error) {
 	for range r.maxFaulty + 1 {
 		askAnother()
 	}
-	failure := ErrUnsure
+	failures := []result{{source: -1, err: ErrUnsure}}
 	for replied, denials := 0, 0; replied < r.sources; {
 		select {
 		case <-time.After(hedgeDelay):
@@ -40,7 +40,7 @@ func (r *Reader) Published(ctx context.Context, n uint64) (bool, error) {
 			case a.err == nil:
 				return true, nil
 			case !denied:
-				failure = moreUsefulError(failure, a.err)
+				failures = noteFailure(failures, a)
 				askAnother()
 			case absent.Age > 0:
 				askAnother()
@@ -54,5 +54,5 @@ func (r *Reader) Published(ctx context.Context, n uint64) (bool, error) {
 			}
 		}
 	}
-	return false, failure
+	return false, r.mostUseful(failures)
 }

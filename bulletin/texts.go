@@ -47,7 +47,7 @@ func (r *Reader) fillTexts(ctx context.Context, first result, wait bool) (*recor
 				"to tell whether it is withheld", round.Number)}
 		}
 		if asked < r.sources {
-			go ask((first.source+asked)%r.sources, 0)
+			go r.queryWherever(ctx, (first.source+asked)%r.sources, req, results)
 			asked++
 		}
 		select {
@@ -73,6 +73,19 @@ func (r *Reader) fillTexts(ctx context.Context, first result, wait bool) (*recor
 		}
 	}
 	return round, nil
+}
+
+// queryWherever sends the result of a query, and follows a source that has moved. It may have the last copy of a text.
+func (r *Reader) queryWherever(ctx context.Context, source int, req request, results chan<- result) {
+	url := r.url(source)
+	a := r.query(ctx, source, req)
+	if a.err != nil && r.mayLookFor(source) {
+		r.lookFor(ctx, source, url)
+	}
+	if a.err != nil && r.url(source) != url {
+		a = r.query(ctx, source, req)
+	}
+	results <- a
 }
 
 func countReplies(replies map[int]error) (copies, busy int) {
