@@ -63,6 +63,10 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 	}
 	file, known := filepath.Join(dir, "federation.toml"), federation.NewDirectory(fed)
 	saved, loadErr := federation.Load(file)
+	if err := checkOwnFile(file, loadErr == nil && saved.ID() == fed.ID()); err != nil {
+		unlock()
+		return nil, err
+	}
 	if loadErr == nil {
 		if err := known.Merge(saved); err != nil {
 			claim.Release()
@@ -86,6 +90,16 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 		return nil, err
 	}
 	return m, nil
+}
+
+// checkOwnFile refuses a federation file that this mirror would replace, unless it is of the same
+// federation, or lies beside an archive. That archive then says whose the folder is.
+func checkOwnFile(file string, same bool) error {
+	_, state, err := durable.Lstat(file)
+	if _, beside, _ := durable.Stat(filepath.Join(filepath.Dir(file), "archive")); state == durable.Present && !same && beside != durable.Present {
+		return fmt.Errorf("%s is of another federation, or unreadable, and a mirror would replace it: choose an empty folder", file)
+	}
+	return err
 }
 
 // Archive returns the copy, for reading.

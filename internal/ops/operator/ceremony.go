@@ -67,6 +67,14 @@ func checkHost(host string) error {
 		host, meant)
 }
 
+// checkNoPath refuses a URL under which the site's links would lead nowhere.
+func checkNoPath(site string) error {
+	if u, err := url.Parse(site); err == nil && u.Host != "" && strings.Trim(u.Path, "/") != "" {
+		return fmt.Errorf("the bulletin cannot be served under a path, as in %q: give --url a host name of its own, like https://wall.example.org", site)
+	}
+	return nil
+}
+
 func (s Site) sign(key *federation.ServerKey, version uint64) (federation.Addresses, error) {
 	if err := checkHost(s.Host); err != nil {
 		return federation.Addresses{}, err
@@ -86,6 +94,9 @@ func (s Site) sign(key *federation.ServerKey, version uint64) (federation.Addres
 
 // Card returns the first public card of a server at this site.
 func (s Site) Card(key *federation.ServerKey) (card federation.ServerCard, err error) {
+	if err := checkNoPath(s.URL); err != nil {
+		return card, err
+	}
 	card = key.Card()
 	card.Name = s.Name
 	if card.Addresses, err = s.sign(key, federation.FirstVersion); err != nil {
@@ -136,11 +147,14 @@ func Init(home string, site Site) error {
 	})
 }
 
-// createHome fills a folder that has no key yet. writeRest must write the key last,
-// so that an interrupted attempt can simply be repeated.
+// createHome fills a folder that has none of a home's files yet. writeRest must write the key last,
+// so that an interrupted attempt leaves nothing that looks like a home.
 func createHome(home string, card []byte, writeRest func() error) error {
-	for _, name := range []string{homedir.KeyFile, newsroomKeyFile} {
-		if _, err := os.Lstat(filepath.Join(home, name)); err == nil {
+	files := []string{homedir.KeyFile, newsroomKeyFile, homedir.SettingsFile, serialFile, CardFile}
+	for _, name := range files {
+		if _, state, err := durable.Lstat(filepath.Join(home, name)); err != nil {
+			return fmt.Errorf("cannot write to %s (%w): check the disk and its permissions", home, err)
+		} else if state == durable.Present {
 			return fmt.Errorf("%s already exists, and replacing it would lose it for good: choose another --home",
 				filepath.Join(home, name))
 		}
@@ -153,6 +167,9 @@ func createHome(home string, card []byte, writeRest func() error) error {
 		err = writeRest()
 	}
 	if err != nil {
+		for _, name := range files {
+			os.Remove(filepath.Join(home, name)) // so that the attempt can be repeated
+		}
 		return fmt.Errorf("cannot write to %s (%w): check the disk and its permissions", home, err)
 	}
 	return nil

@@ -7,11 +7,13 @@ import (
 	"net"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/hostname"
 )
 
 // Move signs new addresses for the server in home, puts them in its card and its
@@ -29,6 +31,13 @@ func Move(out io.Writer, home string, to Site, now time.Time) error {
 	}
 	old := before.Server(n)
 	from := siteOf(old.Addresses)
+	if err := checkNoPath(to.URL); err != nil {
+		return err
+	}
+	chosen := to.URL != ""
+	if own := config.Settings.HTTPS; !chosen && own != nil && own.Host == from.Host && hostname.IsName(to.Host) {
+		to.URL = strings.Replace(from.URL, "//"+from.Host, "//"+to.Host, 1) // no proxy stays behind to serve the old one
+	}
 	to.Host, to.Port, to.URL = cmp.Or(to.Host, from.Host), cmp.Or(to.Port, from.Port), cmp.Or(to.URL, from.URL)
 	after := *before
 	if after.Servers[n-1].Addresses, err = to.sign(config.Key, nextVersion(old.Version, now)); err != nil {
@@ -41,10 +50,13 @@ func Move(out io.Writer, home string, to Site, now time.Time) error {
 		return fmt.Errorf("cannot write to %s (%w): check the disk and its permissions", home, err)
 	}
 	describeMoves(out, before, &after)
+	if !chosen && to.Host != from.Host && to.URL == old.URL {
+		fmt.Fprintf(out, "The bulletin stays at %s. If that has moved too, run this again with --url.\n", old.URL)
+	}
 	return nil
 }
 
-// siteOf undoes [Site.sign]. The URL is empty unless it is a proxy's.
+// siteOf undoes [Site.sign]. The URL is empty if it is that of the fourth port.
 func siteOf(a federation.Addresses) (s Site) {
 	var port string
 	s.Host, port, _ = net.SplitHostPort(a.ClientAddress)
