@@ -74,6 +74,7 @@ type Site struct {
 	challengeCert atomic.Pointer[tls.Certificate] // set while the authority checks the name
 	problem       atomic.Pointer[string]
 
+	unsaved   []byte    // the file of the certificate that is in use, until that is on disk
 	notBefore time.Time // the authority has asked for no request until then; it outlasts a call of KeepRenewed
 }
 
@@ -212,7 +213,7 @@ func (s *Site) awaitRenewal(ctx context.Context) bool {
 // untilRenewal leaves a third of the certificate's life in which to fix any trouble.
 func (s *Site) untilRenewal() time.Duration {
 	c := s.certificate.Load()
-	if c == nil {
+	if c == nil || s.unsaved != nil {
 		return 0
 	}
 	return time.Until(c.Leaf.NotAfter.Add(-c.Leaf.NotAfter.Sub(c.Leaf.NotBefore) / 3))
@@ -231,7 +232,21 @@ func retryBackoff(tries int, _ *http.Request, reply *http.Response) time.Duratio
 	return time.Duration(min(tries, 10)) * time.Second
 }
 
+// renew gets a certificate and saves it. If only the saving failed last time, it asks for no other.
 func (s *Site) renew(ctx context.Context) error {
+	if s.unsaved == nil {
+		if err := s.obtain(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.write(certificateFile, s.unsaved); err != nil {
+		return err
+	}
+	s.unsaved = nil
+	return nil
+}
+
+func (s *Site) obtain(ctx context.Context) error {
 	account := s.accountKey()
 	// Written every time, so that no certificate is asked for which could not be kept.
 	if err := s.write(accountFile, encodeKey(account)); err != nil {
@@ -251,6 +266,11 @@ func (s *Site) renew(ctx context.Context) error {
 		return fmt.Errorf("the authority gave none (%w): check that %s leads to this machine, "+
 			"and that its port 443 is open to all and leads to the web port", err, s.settings.Host)
 	}
+	return s.adopt(key, chain)
+}
+
+// adopt puts a new certificate in use.
+func (s *Site) adopt(key *ecdsa.PrivateKey, chain [][]byte) error {
 	file := encodeKey(key)
 	for _, der := range chain {
 		file = append(file, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
@@ -260,7 +280,8 @@ func (s *Site) renew(ctx context.Context) error {
 		return fmt.Errorf("the authority's certificate is of no use (%w): name another authority", err)
 	}
 	s.certificate.Store(c)
-	return s.write(certificateFile, file)
+	s.unsaved = file
+	return nil
 }
 
 func (s *Site) order(ctx context.Context, client *acme.Client, key *ecdsa.PrivateKey) (chain [][]byte, err error) {

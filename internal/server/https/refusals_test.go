@@ -2,16 +2,22 @@ package https
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // A refusingAuthority answers every order with one refusal.
@@ -73,4 +79,28 @@ func TestAnAuthoritysRefusalIsToldAtOnceAndItsDelayKept(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACertificateThatCouldNotBeSavedIsSavedLater(t *testing.T) {
+	defer func(real http.RoundTripper) { http.DefaultTransport = real }(http.DefaultTransport)
+	synctest.Test(t, func(t *testing.T) {
+		authority := &refusingAuthority{status: http.StatusTooManyRequests}
+		http.DefaultTransport = authority
+		dir, settings := t.TempDir(), Settings{Host: "wall.example", Authority: "https://authority.example/"}
+		key, leaf := newKey(), &x509.Certificate{DNSNames: []string{settings.Host}, NotBefore: time.Now(), NotAfter: time.Now().AddDate(0, 3, 0)}
+		s, obstacle := Open(dir, settings, slog.New(slog.DiscardHandler)), filepath.Join(dir, certificateFile)
+		must.Get(0, os.MkdirAll(filepath.Join(obstacle, "in the way"), 0o700))
+		must.Get(0, s.adopt(key, [][]byte{must.Get(x509.CreateCertificate(rand.Reader, leaf, leaf, key.Public(), key))}))
+		go s.KeepRenewed(t.Context())
+		synctest.Wait()
+		if !strings.Contains(s.Problem(), "cannot write") || s.Certificate(false) == nil {
+			t.Fatalf("the problem is %q", s.Problem())
+		}
+		must.Get(0, os.RemoveAll(obstacle))
+		time.Sleep(minBackoff)
+		synctest.Wait()
+		if s.Problem() != "" || Open(dir, settings, nil).Certificate(false) == nil || authority.orders.Load() > 0 {
+			t.Errorf("after %d orders, the problem is %q", authority.orders.Load(), s.Problem())
+		}
+	})
 }
