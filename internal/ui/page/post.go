@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/internal/sys/shell"
@@ -47,7 +48,7 @@ func Post(ctx context.Context, r Request) error {
 	}
 	ctx, done := context.WithCancel(ctx)
 	defer done()
-	c, err := connect(ctx, r.Dir)
+	c, err := connectUnless(ctx, r.Dir, r.Cancel)
 	if err != nil {
 		return err
 	}
@@ -274,6 +275,16 @@ type apiClient struct {
 // and another user may have taken the port, so whoever listens must prove that they
 // know the secret before they are sent anything.
 func connect(ctx context.Context, dir string) (*apiClient, error) {
+	return connectUnless(ctx, dir, nil)
+}
+
+const answerTimeout = 20 * time.Second
+
+var errSilentClient = errors.New("the client in that folder does not answer, so nothing was done: " +
+	"if you suspended it with Ctrl-Z, type bg to let it go on, and try again")
+
+// connectUnless is [connect], but gives up with [ErrCancelled] once cancel is closed.
+func connectUnless(ctx context.Context, dir string, cancel <-chan struct{}) (*apiClient, error) {
 	none := fmt.Errorf("no client is running in that folder: start one with `lanternwall client --home %s`, and leave it running", shell.Quote(dir))
 	file, _ := os.ReadFile(filepath.Join(dir, addressFile))
 	u, err := url.Parse(strings.TrimSpace(string(file)))
@@ -282,7 +293,21 @@ func connect(ctx context.Context, dir string) (*apiClient, error) {
 	}
 	c := &apiClient{ctx: ctx, transport: new(http.Transport), base: u.String()} // which, unlike the default, uses no proxy
 	challenge := rand.Text()
-	_, answer := c.fetch(http.MethodGet, "http://"+u.Host+"/proof?"+challenge, "")
+	asking, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	answers := make(chan []byte, 1)
+	go func() {
+		_, answer := (&apiClient{ctx: asking, transport: c.transport}).fetch(http.MethodGet, "http://"+u.Host+"/proof?"+challenge, "")
+		answers <- answer
+	}()
+	var answer []byte
+	select {
+	case answer = <-answers:
+	case <-cancel:
+		return nil, ErrCancelled
+	case <-time.After(answerTimeout):
+		return nil, errSilentClient
+	}
 	if !hmac.Equal(answer, []byte(proof(strings.Trim(u.Path, "/"), u.Host, challenge))) {
 		c.transport.CloseIdleConnections()
 		return nil, none
