@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 
 	"golang.org/x/net/proxy"
@@ -61,8 +62,17 @@ func tcpDialer(base wire.DialFunc, proxyURL string) (wire.DialFunc, error) {
 	if err != nil {
 		return nil, err
 	}
-	return socks.(proxy.ContextDialer).DialContext, nil
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := socks.(proxy.ContextDialer).DialContext(ctx, network, address)
+		if op, ok := errors.AsType[*net.OpError](err); ok && failedGreeting.MatchString(op.Err.Error()) {
+			return nil, errors.Join(errProxyRefused, err)
+		}
+		return conn, err
+	}, nil
 }
+
+// failedGreeting matches what package proxy says of a proxy that would take no request at all. It has no values for those errors.
+var failedGreeting = regexp.MustCompile(`authentication|username/password|protocol version`)
 
 type directDialer wire.DialFunc
 

@@ -35,6 +35,8 @@ const (
 // ErrProxy is returned by [Join] when not even the proxy can be reached.
 var ErrProxy = errors.New("the proxy cannot be reached, so nothing was sent: start it, or check its address and port (Tor uses 9050, and Tor Browser 9150)")
 
+var errProxyRefused = errors.New("the proxy refused this client, so nothing was sent: check the name and password in its URL, and that it speaks SOCKS5")
+
 // ErrStalled is returned by [Join] when the servers answer, but cannot enrol anyone for now.
 var ErrStalled = errors.New("the servers answer, but the bulletin is stalled and can let nobody in for now: try again later; the invitation is not lost")
 
@@ -87,16 +89,20 @@ func join(
 		}
 	}
 	progress("looking for the servers")
-	var reachedProxy atomic.Bool
+	var passedProxy, refused atomic.Bool
 	fed, cutShort, err := fetchFederation(ctx, func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
-		if !errors.Is(err, ErrProxy) {
-			reachedProxy.Store(true)
+		if errors.Is(err, errProxyRefused) {
+			refused.Store(true)
+		} else if !errors.Is(err, ErrProxy) {
+			passedProxy.Store(true)
 		}
 		return conn, err
 	}, inv, lastWait)
-	if err == ErrUnreachable && cmp.Or(id.Proxy, noProxy) != noProxy && !reachedProxy.Load() {
-		err = ErrProxy
+	if err == ErrUnreachable && cmp.Or(id.Proxy, noProxy) != noProxy && !passedProxy.Load() {
+		if err = ErrProxy; refused.Load() {
+			err = errProxyRefused
+		}
 	}
 	if err != nil {
 		return err
