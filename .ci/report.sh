@@ -51,7 +51,7 @@ check() {
 	"$@" >"$log" 2>&1 || status=$?
 	result="$name, $((EPOCHSECONDS - began)) s ($(conditions "$began"))"
 	if ((status == 0)); then
-		printf '%s\n' "$(grep -E '^ok\s|KNOWN BUG' "$log"; echo "ok: $result")"
+		printf '%s\n' "$(grep -E '^ok\s|KNOWN BUG|^UNSTEADY' "$log"; echo "ok: $result")"
 	else
 		printf '%s\nFAILED: %s\n' "$(tail -n 150 "$log")" "$result"
 		failed "$result; see ${log#"$PWD/"}"$'\n'"$(reasons "$log")"

@@ -229,6 +229,7 @@ func remove(ctx context.Context, o options, all []*pkg, checks []*check) (proble
 		if t := c.test(); t.name != "" {
 			caught, got := r.without(c, t, listedPatience)
 			for run := 1; run < listedRuns && !caught && got.passed; run++ {
+				fmt.Printf("UNSTEADY %s: %s passed once without this check\n", c, t.name)
 				caught, got = r.without(c, t, listedPatience)
 			}
 			switch {

@@ -64,7 +64,7 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 	file, known := filepath.Join(dir, "federation.toml"), federation.NewDirectory(fed)
 	saved, loadErr := federation.Load(file)
 	if err := checkOwnFile(file, loadErr == nil && saved.ID() == fed.ID()); err != nil {
-		unlock()
+		claim.Release()
 		return nil, err
 	}
 	if loadErr == nil {
