@@ -265,6 +265,9 @@ func (a *Archive) Draft(r *record.Record) (body []byte, proof record.Proof, err 
 	return record.Draft(a.Federation(), newest, r)
 }
 
+// ErrForked is in the error for a co-signed round that does not extend the archive.
+var ErrForked = errors.New("the log has forked")
+
 // Append verifies a round and, if it is the next, stores it durably, without the texts
 // that are withheld here. A round that the archive already has is ignored. After an error
 // the archive is unchanged, and the call may be repeated.
@@ -289,7 +292,7 @@ func (a *Archive) Append(r *record.Round) error {
 	case r.Number > a.next:
 		return fmt.Errorf("round %d is not the next, which is %d", r.Number, a.next)
 	case r.Number > 0 && !r.Follows(a.Federation(), a.newest):
-		return fmt.Errorf("round %d is co-signed, yet does not extend the archive: the log has forked", r.Number)
+		return fmt.Errorf("round %d is co-signed, yet does not extend the archive: %w", r.Number, ErrForked)
 	}
 	mayLose := state == durable.Unknown && gapsIn(r).needsFetch // that file may come back, with the text
 	switch indexed := r.Number < a.unreadTo; {

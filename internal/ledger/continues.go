@@ -1,6 +1,15 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lanternwall/lanternwall/federation"
+)
+
+// MayEndWith reports whether l's era could still end with a succession. If it could not, the two are of different histories.
+func (l *Ledger) MayEndWith(s federation.Succession) bool {
+	return l.NextToClose() <= s.First && (!l.Frozen() || l.succession.SnapshotHash == s.SnapshotHash)
+}
 
 // Continues reports whether l has kept all that no block can take from an earlier ledger. If it has not,
 // the two are of different histories. See "Two histories" in docs/protocol/recovery.md.

@@ -40,3 +40,18 @@ func TestALedgerThatHasLostSomethingIsOfAnotherHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestALedgerEndsOnlyWithItsOwnSuccession(t *testing.T) {
+	ours := federation.Succession{First: 4, SnapshotHash: [32]byte{1}}
+	running, frozen := &Ledger{firstRound: 4}, &Ledger{firstRound: 4}
+	frozen.succession = &ours
+	if !running.MayEndWith(ours) || !frozen.MayEndWith(ours) {
+		t.Error("a ledger refuses a succession that fits it")
+	}
+	if running.MayEndWith(federation.Succession{First: 3}) {
+		t.Error("the next era may begin with a round that this one has closed")
+	}
+	if frozen.MayEndWith(federation.Succession{First: 4}) {
+		t.Error("the next era may begin from another ledger than the frozen one")
+	}
+}

@@ -153,6 +153,7 @@ type Status struct {
 	// Current is CaughtUp, with evidence that the log has not gone on elsewhere. Only then may a
 	// server say that something is not in the log. See "Answering" in docs/protocol/recovery.md.
 	Current bool
+	Loaded  bool // the App has all that the disk held
 	Joined  bool // this process has been free to sign
 	Hold    Hold // the wait that the operator can end, or ""
 	Peers   [servers]PeerStatus
@@ -323,7 +324,7 @@ func (l *Log) Status() Status {
 	queued := l.pool.queued()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s := Status{Height: head.height, Tip: tip, Queued: queued, Joined: l.joined, Hold: l.word.hold(), Err: l.err}
+	s := Status{Height: head.height, Tip: tip, Queued: queued, Loaded: head.loaded, Joined: l.joined, Hold: l.word.hold(), Err: l.err}
 	if l.engine != nil {
 		s.CaughtUp = tip <= head.height+maxLag
 		s.Current = s.CaughtUp && len(reports) >= quorum-1 && head.height > l.joinedAt

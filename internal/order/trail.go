@@ -159,19 +159,30 @@ func (c *chain) setAside() (path string, err error) {
 	return d.path, d.finish()
 }
 
+// SetAside moves the whole log in dir to where [Erase] would keep a part of it.
+func SetAside(dir string) error { return moveAside(dir, filepath.Dir(dir)) }
+
+// moveAside moves what is at path, if anything, into parent.
+func moveAside(path, parent string) error {
+	if _, state, err := durable.Lstat(path); state != durable.Present {
+		return err
+	}
+	for n := 1; ; n++ {
+		to := filepath.Join(parent, fmt.Sprint(asideDir, "-", n))
+		if _, state, err := durable.Lstat(to); err != nil {
+			return err
+		} else if state == durable.Present {
+			continue
+		}
+		return errors.Join(os.Rename(path, to), durable.SyncDir(parent))
+	}
+}
+
 // Erase removes the log in dir. What the log has set aside may be the last copy of the true history. So that
 // folder first moves next to dir, as "aside-" and the first free number. It holds no secret.
 func Erase(dir string) error {
-	aside, parent := filepath.Join(dir, asideDir), filepath.Dir(dir)
-	if _, err := os.Lstat(aside); !errors.Is(err, fs.ErrNotExist) {
-		for n := 1; ; n++ {
-			if err = os.Rename(aside, filepath.Join(parent, fmt.Sprint(asideDir, "-", n))); !errors.Is(err, fs.ErrExist) {
-				break
-			}
-		}
-		if err = errors.Join(err, durable.SyncDir(parent)); err != nil {
-			return err
-		}
+	if err := moveAside(filepath.Join(dir, asideDir), filepath.Dir(dir)); err != nil {
+		return err
 	}
 	// A link goes in one step. The folder that it leads to may have files that are not the log's.
 	if _, err := os.Readlink(dir); err == nil {

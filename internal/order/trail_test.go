@@ -243,3 +243,24 @@ func TestALedgerThatWasOnlyFetchedNeedsNoWord(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatIsSetAsideIsNeverReplacedOrErased(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "log")
+	write := func(name string) {
+		must.Get(0, os.MkdirAll(filepath.Join(dir, asideDir), 0o700))
+		must.Get(0, os.WriteFile(filepath.Join(dir, name), nil, 0o600))
+	}
+	must.Get(0, SetAside(dir))
+	write("whole")
+	must.Get(0, SetAside(dir))
+	write("aside/part")
+	must.Get(0, Erase(dir))
+	for _, name := range []string{"aside-1/whole", "aside-2/part"} {
+		if _, err := os.Stat(filepath.Join(dir, "..", name)); err != nil {
+			t.Error(err)
+		}
+	}
+	if os.Symlink("log", dir) == nil && Erase(dir) == nil {
+		t.Error("a log is erased, though what it has set aside cannot be seen")
+	}
+}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/clientport"
+	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/server/replica"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -28,6 +30,9 @@ type handover struct {
 	snapshots *eraSnapshots
 	notifier  *clientport.Notifier // says whether the server is stalled
 	dial      wire.DialFunc
+	linksIn   func(*federation.Federation) *peer.Links // to the servers of a later era; nil if this one has no seat there
+	history   *historyGuard
+	logger    *slog.Logger
 	endEra    context.CancelCauseFunc
 }
 
@@ -65,9 +70,23 @@ func (h *handover) signSuccession(ctx context.Context) {
 // watchForSuccessor ends the era if other servers have left it. They erase the old log, so
 // a server that missed its last block can learn of the next era in no other way.
 func (h *handover) watchForSuccessor(ctx context.Context) {
+	for next := h.awaitSuccessor(ctx); ctx.Err() == nil; {
+		// That era may be over too, and its snapshot gone.
+		attempt, supersede := context.WithCancelCause(ctx)
+		var following sync.WaitGroup
+		following.Go(func() { h.follow(attempt, next) })
+		pollForSuccessor(attempt, h.dial, supersede, func() *federation.Federation { return next }, eraPollInterval, always)
+		following.Wait()
+		next = successor(attempt)
+	}
+}
+
+// awaitSuccessor returns once another server has shown a later era, or ctx has ended.
+func (h *handover) awaitSuccessor(ctx context.Context) *federation.Federation {
+	ctx, found := context.WithCancelCause(ctx)
 	var mu sync.Mutex
 	lastServing := time.Now()
-	pollForSuccessor(ctx, h.dial, h.endEra, h.directory.Federation, eraPollInterval, func() bool {
+	pollForSuccessor(ctx, h.dial, found, h.directory.Federation, eraPollInterval, func() bool {
 		mu.Lock()
 		defer mu.Unlock()
 		if !h.notifier.Stalled() {
@@ -75,6 +94,7 @@ func (h *handover) watchForSuccessor(ctx context.Context) {
 		}
 		var frozen bool
 		h.replica.View(func(l *ledger.Ledger) { frozen = l.Frozen() })
-		return frozen || time.Since(lastServing) > pollAfterStall
+		return h.log.Status().Loaded && (frozen || time.Since(lastServing) > pollAfterStall)
 	})
+	return successor(ctx)
 }

@@ -3,11 +3,13 @@ package server
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/server/datadir"
 	"github.com/lanternwall/lanternwall/internal/server/replica"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -77,10 +79,35 @@ func TestOnlyAHeadThatFiveSignedHasAnEffect(t *testing.T) {
 	if g.hear(head(rounds[0])); *stopped != nil {
 		t.Error("a round that cannot be read counts as another history")
 	}
+	if g.hear(other) == nil || g.answer(other, new(sentConn)) == nil {
+		t.Error("a round that cannot be read counts as the same history")
+	}
 
-	g, stopped = guardOf(t, fed.Replaced(1, 3), rounds...)
+	// Servers 1 to 5 have signed. Two of those that are left may lie.
+	twoGone := fed.Replaced(1, 3).Replaced(2, 4)
+	g, stopped = guardOf(t, twoGone.Replaced(3, 5), rounds...)
+	g.hearMisfit(theirs.Rounds[0], archive.ErrForked)
 	if g.hear(other); *stopped != nil {
-		t.Error("the keys of a past era can stop the server")
+		t.Error("retired keys and two liars can stop the server")
+	}
+	g, stopped = guardOf(t, twoGone, rounds...)
+	conn := new(sentConn)
+	if g.answer(other, conn); !errors.Is(*stopped, order.ErrForked) || *conn.sent[0].(*wire.Head) != *head(rounds[0]) {
+		t.Error("a change of era hides a second bulletin, from the server or from its peer")
+	}
+}
+
+func TestARoundThatDoesNotExtendTheArchiveStopsTheServer(t *testing.T) {
+	fed := federationtest.New(federationtest.Options{})
+	theirs := recordtest.New(fed)
+	theirs.Publish("another")
+	g, stopped := guardOf(t, fed, recordtest.New(fed).Publish("one"))
+	a := roundArchive{Archive: g.archive, data: must.Get(datadir.Open(t.TempDir(), g.fed, 1, slog.New(slog.DiscardHandler))), history: g}
+	defer a.data.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := a.Publish(ctx, theirs.Publish()); err == nil || !errors.Is(*stopped, order.ErrForked) || a.data.Err() != nil {
+		t.Errorf("it returned %v, stopped for %v, and blames the disk for %v", err, *stopped, a.data.Err())
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -76,11 +75,22 @@ func (g *historyGuard) newest() *wire.Head {
 	return new(wire.Head(g.own(max(g.archive.NextRound(), 1) - 1)))
 }
 
-// hear takes a head from anyone. If that proves a second history, it ends the era and returns an error.
-func (g *historyGuard) hear(m *wire.Head) error {
-	theirs := record.Head(*m)
-	// Five retired keys could sign anything for an earlier era.
-	if theirs.Round < g.fed.LastSuccession().First || theirs.Verify(g.fed) != nil {
+// believes reports whether five servers have signed a head, and an honest one is among them. Retired keys could sign anything.
+func (g *historyGuard) believes(head record.Head) bool {
+	seated := 0
+	for i, card := range g.fed.At(head.Round).Servers {
+		if head.Cosignatures[i] != [len(head.Cosignatures[i])]byte{} && card.Identity.Equal(g.fed.Servers[i].Identity) {
+			seated++
+		}
+	}
+	return seated > federation.Faulty && head.Verify(g.fed) == nil
+}
+
+var errNotCompared = errors.New("this server cannot read its own round, to compare it with another's")
+
+// compare returns a [forkError] if a head proves a second history. It keeps one that is beyond the archive for later.
+func (g *historyGuard) compare(theirs record.Head) error {
+	if !g.believes(theirs) {
 		return nil
 	}
 	if theirs.Round >= g.archive.NextRound() {
@@ -92,11 +102,43 @@ func (g *historyGuard) hear(m *wire.Head) error {
 		return nil
 	}
 	ours := g.own(theirs.Round)
-	if ours.Root == theirs.Root || ours.Verify(g.fed) != nil {
+	if ours.Root == theirs.Root {
 		return nil
 	}
-	g.stop(forkError{ours, theirs})
-	return order.ErrForked
+	if ours.Verify(g.fed) != nil {
+		return errNotCompared
+	}
+	return forkError{ours, theirs}
+}
+
+// hear takes a head from anyone. If that proves a second history, it ends the era and returns an error.
+func (g *historyGuard) hear(m *wire.Head) error {
+	err := g.compare(record.Head(*m))
+	if errors.Is(err, order.ErrForked) {
+		g.stop(err)
+	}
+	return err
+}
+
+// answer is hear for a peer, which is sent our newest head, or the one that contradicts its own.
+func (g *historyGuard) answer(m *wire.Head, conn wire.Sender) error {
+	err := g.compare(record.Head(*m))
+	if fork, forked := errors.AsType[forkError](err); forked {
+		conn.Send(new(wire.Head(fork.ours)))
+		conn.Send(&wire.Done{}) // before stopping closes the connection
+		g.stop(fork)
+	}
+	if err != nil {
+		return err
+	}
+	return conn.Send(g.newest())
+}
+
+// hearMisfit takes a co-signed round that does not extend the archive.
+func (g *historyGuard) hearMisfit(round *record.Round, refusal error) {
+	if g.believes(round.Brief(g.fed).Head(g.fed)) {
+		g.stop(fmt.Errorf("%w: %w", order.ErrForked, refusal))
+	}
 }
 
 // hearClient is hear, except that a client cannot make the server read old rounds.
@@ -178,7 +220,9 @@ func forkedFiles(c Config) [2]string {
 // checkNotForked fails if the server has stopped for a second history.
 func checkNotForked(c Config) error {
 	for _, path := range forkedFiles(c) {
-		if _, err := os.Stat(path); err == nil {
+		if _, state, err := durable.Lstat(path); err != nil {
+			return fmt.Errorf("cannot tell whether this server has stopped for a second history (%w): check the disk and its permissions", err)
+		} else if state == durable.Present {
 			return fmt.Errorf("%w, as %s shows: %s", order.ErrForked, path, forkedAdvice)
 		}
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 
 	"github.com/lanternwall/lanternwall/internal/archive"
@@ -35,6 +36,7 @@ type roundArchive struct {
 	read     func(uint64) ([]byte, error)
 	data     *datadir.Dir
 	notifier *clientport.Notifier
+	history  *historyGuard
 	logger   *slog.Logger
 }
 
@@ -49,8 +51,17 @@ func (a roundArchive) Bytes(n uint64) ([]byte, error) {
 }
 
 func (a roundArchive) Publish(ctx context.Context, round *record.Round) error {
-	if err := a.data.Retry(ctx, func() error { return a.Append(round) }); err != nil {
+	var misfit error
+	if err := a.data.Retry(ctx, func() error {
+		err := a.Append(round)
+		if errors.Is(err, archive.ErrForked) { // which is no fault of the disk's
+			a.history.hearMisfit(round, err)
+			misfit = err
+			return nil
+		}
 		return err
+	}); err != nil || misfit != nil {
+		return errors.Join(err, misfit)
 	}
 	a.notifier.Published()
 	return nil

@@ -55,9 +55,10 @@ func (e *eraSnapshots) firstLedger(snapshot []byte) *ledger.Ledger {
 	return first
 }
 
-// fetchFromAny asks every peer for this era's snapshot until ctx ends. It saves the first
-// valid snapshot, and calls found, once, with the ledger.
-func (e *eraSnapshots) fetchFromAny(ctx context.Context, found func(*ledger.Ledger)) {
+// fetchFromAny asks every peer for this era's snapshot. It returns the first valid one and its ledger, or nil if ctx ends first.
+func (e *eraSnapshots) fetchFromAny(ctx context.Context) (first *ledger.Ledger, snapshot []byte) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	var fetching sync.WaitGroup
 	var once sync.Once
 	holding := make(chan struct{}, federation.Faulty+1) // copies in memory, of which liars can stall all but one
@@ -66,17 +67,16 @@ func (e *eraSnapshots) fetchFromAny(ctx context.Context, found func(*ledger.Ledg
 			budget := rate.NewLimiter(bulkRate, maxSnapshot) // the size is not known yet
 			for delay := time.Duration(i) * eraPollInterval / 2; wait.Sleep(ctx, delay); delay = eraPollInterval {
 				holding <- struct{}{}
-				if first, snapshot := e.fetch(ctx, from, budget); first != nil {
-					once.Do(func() {
-						e.save(ctx, e.fed.Era(), snapshot)
-						found(first)
-					})
+				if l, encoded := e.fetch(ctx, from, budget); l != nil {
+					once.Do(func() { first, snapshot = l, encoded })
+					stop()
 				}
 				<-holding
 			}
 		})
 	}
 	fetching.Wait()
+	return first, snapshot
 }
 
 // fetch has a peer send the snapshot twice. The succession names only the snapshot's hash,

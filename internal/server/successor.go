@@ -30,6 +30,8 @@ func successor(ctx context.Context) *federation.Federation {
 	return ended.next
 }
 
+func always() bool { return true }
+
 // pollForSuccessor asks each server of the known era for a later era, at each interval at
 // which due returns true, until ctx ends. It passes a later era to endEra.
 func pollForSuccessor(

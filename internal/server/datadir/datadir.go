@@ -144,11 +144,7 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 	if fed.Era() == 0 && state == durable.Absent || state == durable.Present && saved.EraID() == fed.EraID() {
 		return nil
 	}
-	var ids [][32]byte
-	for _, era := range fed.Eras() {
-		ids = append(ids, era.EraID())
-	}
-	logEra, err := order.Identify(d.Path(LogDir), ids)
+	logEra, err := eraOfLog(d.path, fed)
 	hasLog, earlier := err == nil, logEra < fed.Era()
 	switch {
 	case errors.Is(err, order.ErrNoLog):
@@ -176,7 +172,7 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 		err = durable.WriteFile(d.Path(homedir.PermitFile), nil)
 	}
 	if err == nil && earlier {
-		err = eraseEras(d.path, fed.Era(), 0) // [RoundFiles.Erase] takes each record once the archive has it
+		err = eraseEras(d.path, fed, fed.Era(), 0) // [RoundFiles.Erase] takes each record once the archive has it
 	}
 	if err == nil && earlier {
 		err = durable.MkdirAll(d.Path(LogDir)) // or the log would seem to have been lost
@@ -191,17 +187,17 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 	return nil
 }
 
-// EraseErasBefore destroys the sealing keys, roots and log in the data folder at path,
-// and the snapshots of the eras before era. Ledgers that the log has set aside are kept.
-func EraseErasBefore(path string, era int) error {
-	if err := eraseEras(path, era, math.MaxUint64); err != nil {
+// EraseAllEras destroys the sealing keys, roots, log and era snapshots in the data folder at path.
+// It keeps the ledgers that may be of another history: see [leaveLog].
+func EraseAllEras(path string, fed *federation.Federation) error {
+	if err := eraseEras(path, fed, federation.MaxEras+1, math.MaxUint64); err != nil {
 		return err
 	}
 	return durable.Remove(filepath.Join(path, roundsDir))
 }
 
-// eraseEras is [EraseErasBefore], but spares the unsigned record of a round that is not before next.
-func eraseEras(path string, era int, next uint64) error {
+// eraseEras is [EraseAllEras], but spares the snapshots from era on, and the unsigned record of a round that is not before next.
+func eraseEras(path string, fed *federation.Federation, era int, next uint64) error {
 	keys, err := keyring.Open(filepath.Join(path, KeysDir))
 	if err != nil {
 		return err
@@ -210,7 +206,7 @@ func eraseEras(path string, era int, next uint64) error {
 		keys.Erase(math.MaxUint64, nil),
 		eraseRoots(path),
 		eraseRounds(path, math.MaxUint64, next),
-		order.Erase(filepath.Join(path, LogDir)),
+		leaveLog(path, fed),
 	)
 	for earlier := range era {
 		err = errors.Join(err, durable.Remove(filepath.Join(path, eraSnapshotFile(earlier))))

@@ -77,7 +77,7 @@ func TestRootsAreOverwrittenWheneverTheirFileGoes(t *testing.T) {
 		left int
 	}{
 		"grown old":    {func(f *dealtFolder) error { s := f.start(); s.StepTo(15); return s.ReplaceOld(t.Context()) }, 3},
-		"a past era's": {func(f *dealtFolder) error { return EraseErasBefore(f.path, 1) }, 0},
+		"a past era's": {func(f *dealtFolder) error { return EraseAllEras(f.path, anyFederation) }, 0},
 		"a stray copy": {func(f *dealtFolder) error { return os.Rename(f.file, f.file+".new") }, 0},
 		"damaged": {func(f *dealtFolder) error {
 			return os.WriteFile(f.file, must.Get(os.ReadFile(f.file))[1:], 0o600)

@@ -81,7 +81,7 @@ func TestTextsAreOverwrittenAfterACrashAndAtTheEndOfAnEra(t *testing.T) {
 	const text = "an unlawful text"
 	for file, act := range map[string]func(*RoundFiles) error{
 		round.RecordFile + ".new": func(f *RoundFiles) error { return f.Write(t.Context(), 5, round.RecordFile, nil) },
-		round.RecordFile:          func(f *RoundFiles) error { return EraseErasBefore(f.dir.path, 1) },
+		round.RecordFile:          func(f *RoundFiles) error { return EraseAllEras(f.dir.path, anyFederation) },
 	} {
 		files := tempDir(t).RoundFiles(nil)
 		must.Get(0, files.Write(t.Context(), 5, file, []byte(text)))

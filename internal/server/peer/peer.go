@@ -232,6 +232,11 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 		}
 	})
 	closers.Wait()
+	l.CloseIdle()
+}
+
+// CloseIdle closes the connections that are kept for later calls.
+func (l *Links) CloseIdle() {
 	for _, n := range l.Others() {
 		l.closeIdle(n)
 	}

@@ -1,0 +1,35 @@
+package datadir
+
+import (
+	"crypto/sha256"
+	"errors"
+	"path/filepath"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+)
+
+// leaveLog erases the log in the data folder at path, if one of fed's later eras is known to follow it.
+// The folder then has that era's snapshot. Any other log may be the last copy of the true history, and is set aside.
+func leaveLog(path string, fed *federation.Federation) error {
+	era, err := eraOfLog(path, fed)
+	follows := func(later *federation.Federation) bool {
+		snapshot, _, _ := durable.Read(filepath.Join(path, eraSnapshotFile(later.Era())))
+		return sha256.Sum256(snapshot) == later.LastSuccession().SnapshotHash
+	}
+	if errors.Is(err, order.ErrNoLog) || era >= 0 && slices.ContainsFunc(fed.Eras()[era+1:], follows) {
+		return order.Erase(filepath.Join(path, LogDir))
+	}
+	return order.SetAside(filepath.Join(path, LogDir))
+}
+
+// eraOfLog is [order.Identify], for fed's eras and the data folder at path.
+func eraOfLog(path string, fed *federation.Federation) (int, error) {
+	var ids [][32]byte
+	for _, era := range fed.Eras() {
+		ids = append(ids, era.EraID())
+	}
+	return order.Identify(filepath.Join(path, LogDir), ids)
+}
