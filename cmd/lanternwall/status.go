@@ -25,13 +25,12 @@ newsrooms and the motions on them. It exits with 0 only if this server is servin
 	asJSON := cmd.Flags().Bool("json", false, "print one JSON object")
 	cmd.MarkFlagsMutuallyExclusive("home", "address")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		private := operator.PrivatePort(*address)
-		if private == "" {
-			if private, err = operator.PrivatePortOf(*home); err != nil {
-				return err
-			}
+		var status *health.Status
+		if *address != "" {
+			status, err = operator.PrivatePort(*address).Status(cmd.Context())
+		} else {
+			status, err = operator.StatusOf(cmd.Context(), *home)
 		}
-		status, err := private.Status(cmd.Context())
 		if err != nil {
 			return err
 		}

@@ -5,7 +5,7 @@
 // another. "index" has one fixed-size entry for each round: where the round lies, its
 // Merkle leaf, and the hashes that the Merkle tree's tiles need. A round is in the archive
 // once its index entry is synced, which happens after its bytes are. Memory and open files
-// do not grow with the number of rounds, and opening reads only the newest round.
+// do not grow with the number of rounds, and opening reads only the newest round. check.go reads the rest.
 //
 // The exceptions are a round from which a post is withheld, in withheld.go, and one that has been
 // mended, in damage.go.
@@ -86,6 +86,7 @@ type Archive struct {
 	damaged  map[uint64]bool // rounds that a read has failed on, and that are not mended
 	outdated map[uint64]bool // damaged rounds that the list has not been applied to, should they become readable
 	mended   int
+	check    Check
 	appended wait.Signal // is broadcast at each Append
 }
 
@@ -110,6 +111,7 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 		a.Close()
 		return nil, fmt.Errorf("the archive in %s cannot be used: %w", dir, err)
 	}
+	a.check.Of = a.next
 	return a, nil
 }
 

@@ -98,8 +98,8 @@ func (a *Archive) mend(other *record.Round, unreadable bool) error {
 	if err != nil {
 		return err
 	}
+	a.replaced(r, b) // first, so that a round which lacks a text never ceases to be wanted
 	a.noteRead(n, nil)
-	a.replaced(r, b)
 	return a.eraseIfWithheld(r)
 }
 

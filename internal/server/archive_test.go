@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,8 +15,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
-// A start reads only the newest round, so it is a reader who meets damage to
-// an older one. The operator must hear of it, and the round must come back.
+// A reader meets damage to an old round. The operator must hear of it, and the round must come back.
 func TestDamagedArchiveIsReported(t *testing.T) {
 	slowtest.Mark(t)
 	g := startCluster(t, federation.DefaultTables)
@@ -32,15 +32,15 @@ func TestDamagedArchiveIsReported(t *testing.T) {
 	archive := filepath.Join(g.dataDir(1), "archive")
 
 	for _, name := range []string{"rounds", "index"} {
-		g.stop(1)
-		b := must.Get(os.ReadFile(filepath.Join(archive, name)))
-		b[100] ^= 1
-		os.WriteFile(filepath.Join(archive, name), b, 0o600)
+		g.stop(1) // so that no round is in memory
 		g.start(1)
 		g.waitServing(1)
 		for _, peer := range allServers[1:] { // or they would mend it at once
 			g.stop(peer)
 		}
+		file := must.Get(os.OpenFile(filepath.Join(archive, name), os.O_RDWR, 0))
+		must.Get(file.WriteAt([]byte{must.Get(io.ReadAll(file))[100] ^ 1}, 100))
+		file.Close()
 		if status := get(); status != http.StatusInternalServerError || !reported() {
 			t.Fatalf("with %s damaged a reader got %d, and reported is %v", name, status, reported())
 		}

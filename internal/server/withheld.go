@@ -4,17 +4,13 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"math"
 	"sync"
 	"time"
 
-	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/server/replica"
-	"github.com/lanternwall/lanternwall/internal/sys/version"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/internal/withhold"
@@ -23,11 +19,7 @@ import (
 
 // This file is the server's part in "Withholding", in docs/protocol/records.md.
 
-const (
-	textsTimeout  = 2 * time.Minute // for one round, which may be the largest
-	reportTimeout = 10 * time.Second
-	maxReport     = 16 + wire.MaxVersion + wire.MaxGaps*(16+record.MaxReason) // bytes
-)
+const textsTimeout = 2 * time.Minute // for one round, which may be the largest
 
 // ledgerPollInterval is how often the ledger's list of withheld posts is compared with the operator's.
 const ledgerPollInterval = 250 * time.Millisecond
@@ -158,80 +150,4 @@ func sendTexts(conn wire.Conn, a servedArchive, m *wire.WantTexts) error {
 		return nil
 	}
 	return conn.Send(&wire.Round{Bytes: encoded})
-}
-
-// gapsOf returns the posts whose texts the archive lacks.
-func gapsOf(a *archive.Archive) (gaps health.MissingTexts) {
-	gaps.Newest, gaps.Total = a.Gaps(wire.MaxGaps)
-	return gaps
-}
-
-// sendReport tells a peer which texts the archive lacks, and which build this server runs.
-func sendReport(conn wire.Conn, a *archive.Archive) error {
-	gaps := gapsOf(a)
-	build := []byte(version.String())
-	m := &wire.Gaps{Version: build[:min(len(build), wire.MaxVersion)], Total: uint32(min(gaps.Total, math.MaxInt32))}
-	for _, g := range gaps.Newest {
-		m.Newest = append(m.Newest, wire.Gap{Round: g.Round, Post: uint32(g.Post), Reason: []byte(g.Reason)})
-	}
-	return conn.Send(m)
-}
-
-// maxMissed is how many requests for a report may fail, or fail to come, while the log is connected.
-// One end of each pair dials the log's link, so only these requests test both addresses.
-const maxMissed = 2
-
-// peerReports keeps what each peer last said in [sendReport].
-type peerReports struct {
-	links    *peer.Links
-	log      *replica.Log
-	interval time.Duration
-	latest   [federation.Size]struct {
-		mu    sync.Mutex
-		gaps  health.MissingTexts
-		build string
-
-		unanswered, unasked int // intervals in a row
-	}
-}
-
-// askedBy notes that a peer has got through to this server.
-func (r *peerReports) askedBy(server int) {
-	latest := &r.latest[server-1]
-	latest.mu.Lock()
-	defer latest.mu.Unlock()
-	latest.unasked = 0
-}
-
-// poll asks one peer for its report at each interval, until ctx ends.
-func (r *peerReports) poll(ctx context.Context, from int) {
-	for wait.Sleep(ctx, r.interval) {
-		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-		m, err := callOnce[*wire.Gaps](ctx, r.links, from, &wire.WantGaps{}, maxReport)
-		cancel()
-		connected := r.log.Status().Peers[from-1].Connected
-		latest := &r.latest[from-1]
-		latest.mu.Lock()
-		if latest.unanswered, latest.unasked = latest.unanswered+1, latest.unasked+1; !connected {
-			latest.unanswered, latest.unasked = 0, 0
-		}
-		if err == nil {
-			gaps := health.MissingTexts{Total: int(min(m.Total, math.MaxInt32))}
-			for _, g := range m.Newest {
-				gap := archive.Gap{Round: g.Round, Post: int(g.Post), Reason: string(g.Reason)}
-				gaps.Newest = append(gaps.Newest, gap)
-			}
-			latest.gaps, latest.build, latest.unanswered = gaps, string(m.Version), 0
-		}
-		latest.mu.Unlock()
-	}
-}
-
-// describe adds a peer's latest report to its status.
-func (r *peerReports) describe(p *health.PeerStatus) {
-	latest := &r.latest[p.Server-1]
-	latest.mu.Lock()
-	defer latest.mu.Unlock()
-	p.MissingTexts, p.Build = latest.gaps, latest.build
-	p.Deaf, p.NeverCalls = p.Connected && latest.unanswered > maxMissed, p.Connected && latest.unasked > maxMissed+1
 }

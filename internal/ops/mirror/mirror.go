@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
@@ -132,6 +133,7 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 	group.Go(func() error { connlimit.TuneGC(running, 100); return nil })
 	group.Go(func() error { return durable.Watch(running, m.InPlace) })
 	group.Go(func() error { return m.copyRounds(running, reader, log) })
+	group.Go(func() error { m.archive.CheckAll(running); return nil })
 	group.Go(func() error { m.reportProgress(running, reader, log); return nil })
 	group.Go(func() error { m.answerQuestions(running, reader); return nil })
 	group.Go(func() error { m.withheld.Watch(running, log); return nil })
@@ -160,8 +162,9 @@ func (m *Mirror) copyRounds(ctx context.Context, reader *bulletin.Reader, log *s
 }
 
 // reportProgress logs how many rounds are left to copy, and returns after logging that none is.
-// Operators erase old disks on that word, so it waits for every text that is not withheld here.
+// Operators erase old disks on that word, so it waits until the disk has shown every text that is not withheld here.
 func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, log *slog.Logger) {
+	m.awaitCheck(ctx, log)
 	for ctx.Err() == nil {
 		latest, err := reader.Latest(ctx)
 		switch have := m.archive.NextRound(); {
@@ -177,6 +180,21 @@ func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, lo
 			log.Info("copying rounds", "have", have, "published", latest.Number+1)
 			m.archive.Wait(ctx, latest.Number) // which fails only when ctx ends
 		}
+	}
+}
+
+// awaitCheck logs how far the archive's check has got, until that or ctx ends.
+func (m *Mirror) awaitCheck(ctx context.Context, log *slog.Logger) {
+	seldom := rate.Sometimes{Interval: time.Minute}
+	for c := m.archive.Checking(); c != nil && ctx.Err() == nil; c = m.archive.Checking() {
+		seldom.Do(func() {
+			if c.Problem != "" {
+				log.Warn("cannot check a round on this disk; still trying", "round", c.Done, "error", c.Problem)
+			} else {
+				log.Info("checking the rounds on this disk", "done", c.Done, "of", c.Of)
+			}
+		})
+		wait.Sleep(ctx, 100*time.Millisecond)
 	}
 }
 

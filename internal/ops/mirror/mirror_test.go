@@ -2,11 +2,14 @@ package mirror_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -153,5 +156,39 @@ func TestAMirrorRemembersThatAServerHasMoved(t *testing.T) {
 		if got := reader.Federation().Server(3).URL; got != url {
 			t.Errorf("it looks for the server at %s", got)
 		}
+	}
+}
+
+func TestAMirrorMendsOldRoundsBeforeItSaysThatItHasEveryRound(t *testing.T) {
+	t.Parallel()
+	fed, dir := federationtest.New(federationtest.Options{}), t.TempDir()
+	log, rounds, m := recordtest.New(fed), must.Get(archive.Open(t.TempDir(), fed.Federation)), must.Get(mirror.Open(dir, fed.Federation))
+	defer rounds.Close()
+	for _, text := range []string{"an old text", "a new text"} {
+		r := log.Publish(text)
+		must.Get(0, errors.Join(rounds.Append(r), m.Archive().Append(r)))
+	}
+	m.Close()
+	path := filepath.Join(dir, "archive", "rounds")
+	must.Get(0, os.WriteFile(path, bytes.Replace(must.Get(os.ReadFile(path)), []byte("an old"), []byte("spoilt"), 1), 0o600))
+	source := httptest.NewServer(web.Handler(rounds.Federation, rounds, web.Options{}))
+	defer source.Close()
+
+	m, l := must.Get(mirror.Open(dir, fed.Federation)), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer m.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	said, say := io.Pipe()
+	reader := bulletin.NewReader(fed.Federation, source.URL)
+	go func() { say.CloseWithError(m.Run(ctx, reader, l, slog.New(slog.NewTextHandler(say, nil)))) }()
+	err := errors.New("it never says that it has every round")
+	for lines := bufio.NewScanner(said); lines.Scan(); { // until Run returns
+		if strings.Contains(lines.Text(), "has every round") {
+			_, _, err = archive.Peek(filepath.Dir(path), 0)
+			cancel()
+		}
+	}
+	if err != nil {
+		t.Error(err)
 	}
 }

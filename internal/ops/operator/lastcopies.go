@@ -7,6 +7,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 )
 
 // lastCopies names each text that this server has, and that at most two peers say that they have.
@@ -30,7 +31,7 @@ func lastCopies(s *health.Status) (notes []string) {
 		for _, p := range s.Peers {
 			if lists(p.MissingTexts.Newest, gap) {
 				lacking++
-			} else if heard := p.Build != ""; heard && p.Connected && covers(p.MissingTexts, gap) {
+			} else if heard := p.Build != "" && !p.Unheard; heard && p.Connected && gap.Round < p.Published && covers(p.MissingTexts, gap) {
 				holders = append(holders, p.Server)
 			}
 		}
@@ -52,6 +53,27 @@ func lastCopies(s *health.Status) (notes []string) {
 		notes = append(notes, "Servers lack more texts than they can list, so this one may have the last copy of older texts.")
 	}
 	return notes
+}
+
+// assessUnchecked keeps "All is well" from a server that cannot know it yet, since operators erase disks on that word.
+func (r *Report) assessUnchecked() {
+	if r.Home == "" {
+		r.advise("This server does not say which folder it runs from. If it is of an older version, it has not checked its archive either: restart it with this one before you erase any other copy.")
+	}
+	if c := r.ArchiveCheck; c != nil && c.Problem != "" {
+		r.advise("This server cannot check round %d of its archive (%s). It keeps trying. Until that is done, erase no other copy.", c.Done, sanitize.Text(c.Problem))
+	} else if c != nil {
+		r.advise("This server has checked %d of the %d rounds on its disk, and needs no help. Until that is done, erase no other copy.", c.Done, c.Of)
+	}
+	var unheard []int
+	for _, p := range r.Peers {
+		if p.Unheard {
+			unheard = append(unheard, p.Server)
+		}
+	}
+	if unheard != nil {
+		r.advise("This server is still asking servers %v which texts they have, so it cannot tell whether it has a last copy. Look again in a moment. Until then, keep data/archive.", unheard)
+	}
 }
 
 func lists(gaps []archive.Gap, gap archive.Gap) bool {

@@ -22,7 +22,7 @@ func newsroom(name string, key byte) health.Newsroom {
 
 func healthy() *health.Status {
 	now := time.Now()
-	s := &health.Status{Server: 1, State: health.Serving, Time: now, Height: 900, PeerHeight: 900, NextRound: 10,
+	s := &health.Status{Server: 1, Home: "here", State: health.Serving, Time: now, Height: 900, PeerHeight: 900, NextRound: 10,
 		Rounds: []health.RoundStatus{{Number: 10, Stage: "open", Deadline: now}}, Newsrooms: []health.Newsroom{newsroom("Gazette", 1)}}
 	for n := 2; n <= federation.Size; n++ {
 		s.Peers = append(s.Peers, health.PeerStatus{Server: n, Name: "Group", Connected: true, Height: 899, Published: 9})
@@ -42,6 +42,12 @@ func TestAdvice(t *testing.T) {
 		change func(*health.Status)
 	}{
 		{"All is well", 0, func(*health.Status) {}},
+		{"which folder it runs from", 1, func(s *health.Status) { s.Home = "" }},
+		{"has checked 3 of the 9 rounds", 1, func(s *health.Status) { s.ArchiveCheck = &archive.Check{Done: 3, Of: 9} }},
+		{"round 3 of its archive (why)", 1, func(s *health.Status) { s.ArchiveCheck = &archive.Check{Done: 3, Of: 9, Problem: "why"} }},
+		{"still asking servers [3]", 1, func(s *health.Status) { s.Peers[1].Unheard = true }},
+		{"899     unknown     ok", 0, func(s *health.Status) { s.EraFirstRound, s.Peers[0].Published = 10, 0 }},
+		{"is behind", 1, func(s *health.Status) { s.EraFirstRound, s.Peers[0].Published = 7, 0 }},
 		{"but this server listens at :7500", 1, func(s *health.Status) { s.ListensAt, s.Announces = ":7500", "a.example:7401" }},
 		{"All is well", 0, func(s *health.Status) { s.ListensAt, s.Announces, s.Connections = ":7500", "a.example:7401", 1 }},
 		{"All is well", 0, func(s *health.Status) { s.ListensAt, s.Announces = "[::]:7401", "a.example:7401" }},
@@ -121,7 +127,7 @@ func TestStatusNamesLastCopies(t *testing.T) {
 		'c': {Newest: []archive.Gap{newer}, Total: 200},               // its list is cut before that round
 		'o': {Newest: []archive.Gap{{Round: 2, Post: 1}}, Total: 200}, // or after it
 	}
-	// This server comes first. A peer may also be down, or be not yet heard.
+	// This server comes first. A peer may also be down, be not yet heard, or lack the whole round.
 	for servers, want := range map[string]string{
 		"hwwwwww": "This server has the only copy of round 4, post 1.",
 		"hwwwwwh": "This server has round 4, post 1. Of the others, only [7] say",
@@ -129,6 +135,7 @@ func TestStatusNamesLastCopies(t *testing.T) {
 		"hwwwdnc": "This server has round 4, post 1. No other is known to have it.",
 		"hwwwwwo": "only [7] say",
 		"hwwwhhh": "",
+		"hwwwhhl": "only [5 6] say",
 		"hrrdddd": "",
 		"hcchhhh": "",
 		"wwwwwww": "",
@@ -139,6 +146,9 @@ func TestStatusNamesLastCopies(t *testing.T) {
 		s.MissingTexts = says[rune(servers[0])]
 		for i, c := range servers[1:] {
 			s.Peers[i].MissingTexts, s.Peers[i].Connected = says[c], c != 'd'
+			if c == 'l' {
+				s.Peers[i].Published, s.EraFirstRound = 0, s.NextRound
+			}
 			if c != 'n' {
 				s.Peers[i].Build = "v1"
 			}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 )
 
@@ -70,6 +71,23 @@ func (p PrivatePort) call(ctx context.Context, method, path string, body []byte)
 // Status fetches the server's status.
 func (p PrivatePort) Status(ctx context.Context) (*health.Status, error) {
 	return p.statusAt(ctx, "/status")
+}
+
+// StatusOf fetches the status of the server that runs from home. It fails if one from another folder has the port.
+func StatusOf(ctx context.Context, home string) (*health.Status, error) {
+	p, err := PrivatePortOf(home)
+	if err != nil {
+		return nil, err
+	}
+	id, err := durable.ID(home)
+	if err != nil {
+		return nil, err
+	}
+	status, err := p.Status(ctx)
+	if err == nil && status.Home != "" && status.Home != id {
+		return nil, fmt.Errorf("the server on %s runs from another folder than %s: stop it and start this one, or ask it with --address", p, home)
+	}
+	return status, err
 }
 
 func (p PrivatePort) statusAt(ctx context.Context, path string) (*health.Status, error) {

@@ -70,6 +70,7 @@ func Assess(s *health.Status) Report {
 	r.assessFronts()
 	r.assessPeers()
 	r.assessTexts()
+	r.assessUnchecked()
 	r.assessChanges()
 	for _, p := range s.NewsroomMotions {
 		if !slices.Contains(p.Servers, s.Server) {
@@ -203,7 +204,8 @@ func (r *Report) assessPeers() {
 func (r *Report) lags(p health.PeerStatus) bool {
 	// Published comes from this server's ledger, so it means nothing while that is behind.
 	ledgerCurrent := r.State != health.CatchingUp && r.Height+lagBlocks >= r.PeerHeight
-	return p.Height+lagBlocks < r.PeerHeight || ledgerCurrent && p.Published+lagRounds < r.NextRound
+	// Nor does a peer report anything in a new era until that has a round.
+	return p.Height+lagBlocks < r.PeerHeight || ledgerCurrent && max(p.Published, r.EraFirstRound)+lagRounds < r.NextRound
 }
 
 func (r *Report) peerCondition(p health.PeerStatus) string {
@@ -249,8 +251,12 @@ func (r *Report) Print(out io.Writer) error {
 			round.Number, round.Stage, relativeTime(round.Deadline, r.Time), capacity, round.Admitted)
 	})
 	printTable(w, "PEER\tNAME\tHEIGHT\tROUNDS OUT\tCONDITION\tVERSION", r.Peers, func(p health.PeerStatus) string {
-		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s",
-			p.Server, p.Name, p.Height, p.Published, r.peerCondition(p), printableVersion(p.Build))
+		published := fmt.Sprint(p.Published)
+		if p.Published == 0 && r.EraFirstRound > 0 {
+			published = "unknown"
+		}
+		return fmt.Sprintf("%d\t%s\t%d\t%s\t%s\t%s",
+			p.Server, p.Name, p.Height, published, r.peerCondition(p), printableVersion(p.Build))
 	})
 	printFronts(w, r.Fronts)
 	printTable(w, "NEWSROOM\tUSED\tQUOTA\tSTANDING\tKEY\tCANCELLED", r.Newsrooms, func(n health.Newsroom) string {

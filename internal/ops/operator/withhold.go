@@ -124,12 +124,12 @@ func (h archiveHome) safety(ctx context.Context) string {
 	if h.home == h.data {
 		return fmt.Sprintf("Back up %s: nothing else keeps the post away from a restored mirror.", h.listPath())
 	}
-	private, err := PrivatePortOf(h.home)
+	var err error
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
 	for ; err == nil; wait.Sleep(ctx, 100*time.Millisecond) {
 		var status *health.Status
-		if status, err = private.Status(ctx); err == nil && status.WithheldProblem == "" && status.WithheldUnlogged == 0 {
+		if status, err = StatusOf(ctx, h.home); err == nil && status.WithheldProblem == "" && status.WithheldUnlogged == 0 {
 			return "It is in the servers' log, so it holds even if this server is restored from an older backup."
 		}
 	}

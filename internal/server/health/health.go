@@ -39,6 +39,7 @@ type Status struct {
 	Federation        string    `json:"federation"`
 	Fingerprint       string    `json:"fingerprint"`
 	Server            int       `json:"server"`
+	Home              string    `json:"home"` // the durable.ID of the folder that it runs from
 	Time              time.Time `json:"time"`
 	State             State     `json:"state"`
 	Problem           string    `json:"problem,omitempty"`
@@ -54,6 +55,8 @@ type Status struct {
 	FrontListProblem string  `json:"front_list_problem,omitempty"` // why their list cannot be read
 
 	Waiting *Waiting `json:"waiting,omitempty"` // for other servers, or for its operator's word
+
+	ArchiveCheck *archive.Check `json:"archive_check,omitempty"` // until it has read every round since its start
 
 	ArchiveDamaged bool `json:"archive_damaged,omitempty"` // reads have met damaged rounds that are not mended yet
 	AwaitsRound    bool `json:"awaits_round,omitempty"`    // it is catching up only for a round that may not be co-signed yet
@@ -75,6 +78,7 @@ type Status struct {
 	WithheldProblem string `json:"withheld_problem,omitempty"` // why the list of withheld posts cannot be read
 
 	Era            int            `json:"era"` // how many times the federation has changed
+	EraFirstRound  uint64         `json:"era_first_round"`
 	EraFingerprint string         `json:"era_fingerprint"`
 	Changes        []ChangeStatus `json:"changes,omitempty"`
 
@@ -194,8 +198,9 @@ type PeerStatus struct {
 	NeverCalls     bool         `json:"never_calls,omitempty"`      // it is connected, but has not got through to this server's for as long
 	ClientPortShut bool         `json:"client_port_shut,omitempty"` // it is connected, but its port for clients takes no connection from here
 	OtherVersion   bool         `json:"other_version,omitempty"`    // it answers, but with another version of the protocol
+	Unheard        bool         `json:"unheard,omitempty"`          // it is connected, but has yet to say which texts it lacks at present
 	Height         int64        `json:"height"`
-	Published      uint64       `json:"published"`      // how many rounds the peer has reported to the log
+	Published      uint64       `json:"published"`      // how many rounds the peer has reported to this era's log
 	Lies           []Lie        `json:"lies,omitempty"` // since this server started
 	MissingTexts   MissingTexts `json:"gaps,omitzero"`
 }
