@@ -94,4 +94,23 @@ Three federations were later upgraded by the changelog alone, with the real old 
 Each post that was sent again came out once, except two that still waited for a crowd of 100.
 The changelog had said to give out the new client first, and not when to start it. One that starts too soon cannot post, and its folder cannot go back.
 
+## From 77fa7de7
+
+Batches and dealings changed the messages and the ledger's rules, but the program still called itself `lanternwall/5`. It would have talked to 77fa7de7, and tried to read its log.
+
+| What | Version |
+| --- | --- |
+| The protocol | 6, from 5 |
+| The log's files, the ledger's snapshots in them, and its requests | 3, from 2 |
+| Statements, of which three kinds have a new meaning | 2, from 1 |
+| `data/rounds` | None of its own. A change of era erases all but the record, whose form is the same, and each program refuses the other's log before it reads a round |
+| Era snapshots, keys, `progress`, `progress.votes`, archives, mirrors, `withheld.toml` | Unchanged |
+
+**The first fence does not hold 77fa7de7.** That program takes it down whenever it opens the data folder, as the last step of its own upgrade.
+So there is a second, at `era.toml.new`. By then the old program has saved the succession, written the permit and erased its log, and has signed nothing in the new era.
+Its cost is the one named above: a server that cannot write `federation.toml` just then keeps no trace of the succession, and must learn it from a peer.
+
+Both old programs read the same vote, and a 77fa7de7 server may hold an era snapshot in cd2b45a's bytes. So the direct upgrade from cd2b45a stays, at the cost of one name in a list.
+A fence can still be [lost in a move](bugs/bug-992-fence-lost-in-a-move.md).
+
 Not run: a lying server during the upgrade, an upgrade under load, and systemd's restart.

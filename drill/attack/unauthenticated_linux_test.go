@@ -93,7 +93,7 @@ func TestAThousandUnauthenticatedConnectionsGrowAProcessByUnder100MB(t *testing.
 		"--host", "127.0.0.1", "--port", strconv.Itoa(addresses.Number(ceremony, localnet.Clients))}}
 	must.Get(0, initialise.Start())
 	must.Get(0, initialise.Wait())
-	play("ceremony", listens(at), OnTLS("clients", at, "lanternwall/5 ceremony"),
+	play("ceremony", listens(at), OnTLS("clients", at, "lanternwall/6 ceremony"),
 		"ceremony", "open", "--home", home, "--name", "Wall", "--min-crowd", "1")
 
 	// A mirror has the same site as a server, and can be given large rounds without a crowd.

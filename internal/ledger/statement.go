@@ -140,7 +140,7 @@ type Signed struct {
 	Statement Statement
 }
 
-const version = 1 // of statements
+const version = 2 // of statements
 
 // Sign encodes and signs a statement. The key must be one of the federation's.
 func Sign(fed *federation.Federation, key *federation.ServerKey, e Statement) []byte {

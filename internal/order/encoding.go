@@ -18,7 +18,7 @@ import (
 
 // formatVersion begins every snapshot and request. It changes with the ledger's rules too, so that no
 // program replays blocks that were made under other rules. See package upgrade.
-const formatVersion = 2
+const formatVersion = 3
 
 // maxCommit is more than the size of any commit. Two bytes can stand for a signature that
 // takes a hundred once parsed, so sizes are checked first.

@@ -1,5 +1,5 @@
-// Package upgrade takes a server over from commit cd2b45a, whose protocol is lanternwall/4. It is the only
-// package that knows that program's bytes, and it spells them out, so that the live code is free to change.
+// Package upgrade takes a server over from commit 77fa7de7 (lanternwall/5) or cd2b45a (lanternwall/4). It is the only
+// package that knows those programs' bytes, and it spells them out, so that the live code is free to change.
 //
 // The rules change only between eras, so no old block is replayed and no old round is finished:
 //

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -22,24 +23,47 @@ import (
 const (
 	logDir       = "log"
 	firstSegment = "0000000000000000.log"
-	logFormat    = 1 // the first byte of a segment's first record
-
-	// fenceDir has the name through which the old program writes its permit, as its first act in a new era.
-	// With a folder there it exits, before it has erased or signed anything.
-	fenceDir = "may-begin.new"
+	logFormat    = 2 // at most; it is the first byte of a segment's first record
 )
+
+// fenceDirs have the names through which the old program writes two files in a new era, before it signs anything there.
+// With a folder at either it exits. The first stops it before it erases its log. But 77fa7de7 removes that one
+// whenever it opens the data folder, so only the second stops that program.
+var fenceDirs = []string{"may-begin.new", "era.toml.new"}
 
 // ErrUnprepared means that the old program's era has not ended, as far as this server knows.
 var ErrUnprepared = errors.New("this server's data are from an older program, whose era has not ended, and nothing has been changed: " +
-	`run that program again, and follow "Upgrading" in the changelog; if the others have upgraded, this server will follow by itself`)
+	`keep them, run that program again, and follow "Upgrading" in the changelog, even if you have voted before; ` +
+	"if the others have upgraded, this server will follow by itself")
 
 // Fence keeps the old program from beginning another era with this data folder. It may be running meanwhile.
-func Fence(data string) error { return durable.MkdirAll(filepath.Join(data, fenceDir)) }
+func Fence(data string) error { return eachFence(data, durable.MkdirAll) }
+
+func eachFence(data string, do func(path string) error) (err error) {
+	for _, name := range fenceDirs {
+		err = errors.Join(err, do(filepath.Join(data, name)))
+	}
+	return err
+}
 
 // Needed reports whether the log in a data folder is the old program's.
 func Needed(data string) (bool, error) {
-	old, _, err := readLog(data)
-	return len(old) > 0, err
+	old, hasNew, err := readLog(data)
+	if err != nil {
+		return false, fmt.Errorf("cannot read the server's log (%w): run this as the server's user, and check the disk", err)
+	}
+	return len(old) > 0 && !hasNew, nil
+}
+
+// CheckDone fails while the old program may have to use a data folder again. A command calls it before it writes
+// or sends what that program might not understand.
+func CheckDone(data string) error {
+	needed, err := Needed(data)
+	if needed {
+		return errors.New("this server's data are from an older program, and nothing has been changed: " +
+			`run this command with that program, until the server has upgraded ("Upgrading" in the changelog)`)
+	}
+	return err
 }
 
 // TakeOver erases the old program's log from a locked data folder, and takes down the fence. It returns
@@ -74,7 +98,7 @@ func TakeOver(data string, fed *federation.Federation) error {
 	if err != nil {
 		return err
 	}
-	return durable.Remove(filepath.Join(data, fenceDir))
+	return eachFence(data, durable.Remove)
 }
 
 // A segment is one file of the old program's log.
@@ -102,7 +126,9 @@ func readLog(data string) (old []segment, hasNew bool, err error) {
 			continue
 		}
 		r, err := spool.NewReader(filepath.Join(data, logDir, f.Name()))
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) { // a running server has pruned it
+			continue
+		} else if err != nil {
 			return nil, false, err
 		}
 		defer r.Close()
@@ -111,7 +137,7 @@ func readLog(data string) (old []segment, hasNew bool, err error) {
 			continue
 		}
 		start := make([]byte, 128)
-		if snapshot.Read(start); start[0] != logFormat {
+		if snapshot.Read(start); start[0] > logFormat {
 			hasNew = true
 			continue
 		}

@@ -25,15 +25,16 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/record"
 )
 
-const released = "cd2b45ab"
+const lastRelease = "77fa7de7"
 
-// buildReleased builds the program from which this package upgrades.
-func buildReleased(t *testing.T) string {
+// buildReleased builds a program from which this package upgrades.
+func buildReleased(t *testing.T, released string) string {
 	dir := t.TempDir()
 	archive := exec.Command("git", "-C", "../..", "archive", "-o", filepath.Join(dir, "tree.tar"), released)
 	if output, err := archive.CombinedOutput(); err != nil {
@@ -152,17 +153,13 @@ func (r rehearsal) page(n int, path string) string {
 	return string(must.Get(io.ReadAll(reply.Body)))
 }
 
-// This follows "Upgrading" in CHANGELOG.md. Server 7 is away throughout, and the operator of server 6 starts
-// the new program too soon. So the other five must do it all.
-func TestAFederationOfTheLastReleaseUpgrades(t *testing.T) {
-	slowtest.Mark(t)
-	old, current := buildReleased(t), localnettest.Binary(t, "lanternwall")
+func newRehearsal(t *testing.T, tables federation.Tables) rehearsal {
 	addresses, release, err := localnet.Reserve()
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(release)
-	rules := federation.Federation{Period: 2 * time.Second, Capacity: 10}
+	rules := federation.Federation{Period: 2 * time.Second, Capacity: 10, Tables: tables}
 	r := rehearsal{must.Get(localnet.Create(t.TempDir(), localnet.Plan{Rules: rules, Addresses: addresses})), t}
 	t.Cleanup(func() {
 		r.Stop()
@@ -170,6 +167,25 @@ func TestAFederationOfTheLastReleaseUpgrades(t *testing.T) {
 			t.Logf("server %d:\n%s", n, must.Get(os.ReadFile(r.Server(n).Log)))
 		}
 	})
+	return r
+}
+
+func TestAFederationOfTheLastReleaseUpgrades(t *testing.T) {
+	slowtest.Mark(t)
+	old, current := buildReleased(t, lastRelease), localnettest.Binary(t, "lanternwall")
+	t.Run("factored", func(t *testing.T) { rehearse(t, old, current, federation.Factored) })
+	t.Run("whole", func(t *testing.T) { rehearse(t, old, current, federation.Whole) })
+}
+
+func TestAFederationOfTheReleaseBeforeUpgrades(t *testing.T) {
+	slowtest.Mark(t)
+	rehearse(t, buildReleased(t, "cd2b45ab"), localnettest.Binary(t, "lanternwall"), federation.Factored)
+}
+
+// rehearse follows "Upgrading" in CHANGELOG.md. Server 7 is away throughout, and the operator of server 6 starts
+// the new program too soon. So the other five must do it all.
+func rehearse(t *testing.T, old, current string, tables federation.Tables) {
+	r := newRehearsal(t, tables)
 	began := time.Now()
 	step := func(what string) { t.Logf("%4.1f s: %s", time.Since(began).Seconds(), what) }
 	five := []int{1, 2, 3, 4, 5}
@@ -209,6 +225,9 @@ func TestAFederationOfTheLastReleaseUpgrades(t *testing.T) {
 	history := r.run(old, "read", "--federation", r.FederationFile(), "--server", "2", "--json")
 
 	step("the new program refuses a home that is not prepared")
+	if output, err := r.try(current, "vote", "quota", r.Federation.Newsrooms[0].Name, "60", "--home", r.Home(1)); err == nil || !strings.Contains(output, "with that program") {
+		t.Errorf("another vote through the old server said %s", output)
+	}
 	r.Server(7).Stop()
 	r.Server(6).Stop()
 	unprepared := contents(r.Home(6))
@@ -219,6 +238,9 @@ func TestAFederationOfTheLastReleaseUpgrades(t *testing.T) {
 		}
 		return nil
 	})
+	if output, err := r.try(current, "withhold", "--home", r.Home(6), "--reason", "Too soon", round, "1"); err == nil || !strings.Contains(output, "with that program") {
+		t.Errorf("withhold said %s", output)
+	}
 	if !maps.Equal(unprepared, contents(r.Home(6))) {
 		t.Error("it has changed the home")
 	}
@@ -242,7 +264,7 @@ func TestAFederationOfTheLastReleaseUpgrades(t *testing.T) {
 		return nil
 	})
 	fenced := five[slices.IndexFunc(five, func(n int) bool { return !r.Server(n).Running() })]
-	if output, err := r.try(old, "server", "--home", r.Home(fenced)); err == nil || !strings.Contains(output, "may-begin.new") {
+	if output, err := r.try(old, "server", "--home", r.Home(fenced)); err == nil || !strings.Contains(output, ".new: is a directory") {
 		t.Fatalf("started again, the old program said %s", output)
 	}
 	r.awaitOutput(r.post(waiter, old, waiting), "queued")
@@ -316,8 +338,45 @@ func TestAFederationOfTheLastReleaseUpgrades(t *testing.T) {
 		t.Errorf("a second upgrade said %s", output)
 	}
 	r.Server(2).Stop()
-	if output, err := r.try(old, "server", "--home", r.Home(2)); err == nil || !strings.Contains(output, "this program reads 1") {
+	upgraded := contents(r.Home(2))
+	if output, err := r.try(old, "server", "--home", r.Home(2)); err == nil || !strings.Contains(output, "version 3, and this program reads") {
 		t.Errorf("in an upgraded home, the old program said %s", output)
 	}
+	for name, after := range contents(r.Home(2)) {
+		if upgraded[name] != after {
+			t.Errorf("the old program has changed %s in an upgraded home", name)
+		}
+	}
 	step("done")
+}
+
+// A backup has no fence, but its server's vote stays in the log.
+func TestVotersThatMoveDoNotRunTheNewEra(t *testing.T) {
+	slowtest.Mark(t)
+	knownbug.Mark(t, "fence-lost-in-a-move")
+	old, current := buildReleased(t, lastRelease), localnettest.Binary(t, "lanternwall")
+	r := newRehearsal(t, federation.Factored)
+	must.Get(0, r.Start(old))
+	for n := 1; n <= federation.Size; n++ {
+		r.run(old, "status", "--home", r.Home(n))
+	}
+	for n := 1; n <= 3; n++ {
+		r.run(current, "vote", "upgrade", "--home", r.Home(n))
+		r.Server(n).Stop()
+		for _, path := range must.Get(filepath.Glob(filepath.Join(r.Home(n), "data", "*"))) {
+			if filepath.Base(path) != "archive" {
+				must.Get(0, os.RemoveAll(path))
+			}
+		}
+		must.Get(0, r.Server(n).Start())
+		r.run(old, "status", "--home", r.Home(n))
+	}
+	r.run(current, "vote", "upgrade", "--home", r.Home(4))
+	r.run(current, "vote", "upgrade", "--home", r.Home(5))
+	r.awaitOutput(r.Server(1), "the federation has changed")
+	for limit := time.Now().Add(2 * time.Minute); r.Server(1).Running() && time.Now().Before(limit); time.Sleep(100 * time.Millisecond) {
+		if s, err := r.status(1); err == nil && s.Era == 1 && s.State == health.Serving {
+			t.Fatal("the old program serves the new era")
+		}
+	}
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 )
 
-// EraSnapshot returns an era snapshot in today's form. The succession names the hash of the old bytes, so
-// those stay on disk and go to peers, and are converted whenever they are read.
+// EraSnapshot returns an era snapshot in today's form, which is 77fa7de7's too. A succession may name the hash of cd2b45a's
+// bytes, so those stay on disk and go to peers, and are converted whenever they are read.
 //
 // The snapshot must have the hash that fed's last succession names, and so be well formed.
 func EraSnapshot(fed *federation.Federation, snapshot []byte) []byte {

@@ -132,11 +132,19 @@ func contents(dir string) map[string]string {
 }
 
 func TestOnlyTheLogOfAnEndedEraIsTakenOver(t *testing.T) {
+	for commit, format := range map[string]byte{"cd2b45a": 1, "77fa7de7": 2} {
+		t.Run(commit, func(t *testing.T) { takeOverLogs(t, format) })
+	}
+}
+
+func takeOverLogs(t *testing.T, format byte) {
 	running := federationtest.New(federationtest.Options{Seed: "upgrade"})
 	ended, foreign := running.Replaced(7, 10), federationtest.New(federationtest.Options{})
 	oneBlock := must.Get(os.ReadFile("testdata/segment.bin"))
 	snapshot, _ := spool.Plain.Cut(oneBlock)
-	noBlock, today := spool.Plain.Frame(nil, snapshot, nil), spool.Plain.Frame(nil, append([]byte{2}, snapshot[1:]...), nil)
+	snapshot[0] = format
+	copy(oneBlock, spool.Plain.Frame(nil, snapshot))
+	noBlock, today := spool.Plain.Frame(nil, snapshot, nil), spool.Plain.Frame(nil, append([]byte{3}, snapshot[1:]...), nil)
 	damaged := slices.Clone(today)
 	damaged[spool.HeaderSize] = 1
 	const first, later, fence, refused = "log/0000000000000000.log", "log/0000000000000200.log", "may-begin.new/", "refused"
@@ -156,6 +164,7 @@ func TestOnlyTheLogOfAnEndedEraIsTakenOver(t *testing.T) {
 		"it was away":                  {ended, folder{first: oneBlock}, "log/ may-begin"},
 		"it never began":               {running, folder{first: noBlock, "may-begin": nil}, "log/ may-begin"},
 		"it was rebuilt, and waited":   {running, folder{first: noBlock, fence: nil}, "log/"},
+		"stopped at the second fence":  {ended, folder{"may-begin": nil, fence: nil}, "may-begin"},
 		"a fence and no log":           {ended, folder{fence: nil}, ""},
 		"a backup over today's log":    {ended, folder{first: today, later: oneBlock, fence: nil}, "log/ " + first},
 		"today's log, damaged":         {running, folder{later: damaged}, "log/ " + later},

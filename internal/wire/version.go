@@ -8,7 +8,7 @@ import (
 // Version begins the name of every link's protocol. It must change whenever a program would
 // disagree with the last release about a rule or a message. It is no part of anything that is
 // signed or stored.
-const Version = "lanternwall/5"
+const Version = "lanternwall/6"
 
 // fallbackVersion is the first version's name. Both sides of a link offer it last, and hang up if
 // it is the only one that they share. The handshake has then proved who runs another version. A

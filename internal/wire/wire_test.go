@@ -215,7 +215,7 @@ func TestKeysArePinnedBothWays(t *testing.T) {
 func TestAnotherVersionIsRefused(t *testing.T) {
 	_, serverKey := newKey()
 	clientPublic, clientKey := newKey()
-	for _, offered := range [][]string{{"lanternwall/5"}, {"lanternwall/1"}, {"lanternwall/2"}, {"lanternwall/4"}, {"lanternwall/4", "lanternwall/1"}, nil} {
+	for _, offered := range [][]string{{"lanternwall/6"}, {"lanternwall/1"}, {"lanternwall/2"}, {"lanternwall/4"}, {"lanternwall/4", "lanternwall/1"}, {"lanternwall/5", "lanternwall/1"}, nil} {
 		config, _ := PinnedTLS(clientKey, nil, protocol)
 		config.NextProtos, config.VerifyConnection = offered, nil // so only the server can refuse
 		c, err := tls.Dial("tcp", echo(t, serverKey, clientPublic), config)
@@ -224,7 +224,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 			_, err = Read(c, MaxControlMessage)
 			c.Close()
 		}
-		if want := slices.Contains(offered, "lanternwall/5"); (err == nil) != want {
+		if want := slices.Contains(offered, "lanternwall/6"); (err == nil) != want {
 			t.Errorf("offering %q: %v", offered, err)
 		}
 	}
@@ -240,7 +240,7 @@ func TestOnlyTheServerItselfCanSayThatItRunsAnotherVersion(t *testing.T) {
 		want   bool
 	}{
 		"the first version":      {key, []Protocol{"lanternwall/1"}, protocol, true},
-		"a later version":        {key, []Protocol{"lanternwall/6", "lanternwall/1"}, protocol, true},
+		"a later version":        {key, []Protocol{"lanternwall/7", "lanternwall/1"}, protocol, true},
 		"in a later era":         {key, []Protocol{"lanternwall/1 era 2"}, PeerProtocol(2), true},
 		"this version":           {key, withFallbacks(protocol), protocol, false},
 		"another era":            {key, withFallbacks(PeerProtocol(1)), PeerProtocol(2), false},

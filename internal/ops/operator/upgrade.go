@@ -25,7 +25,7 @@ func VoteToUpgrade(ctx context.Context, home string) (string, error) {
 	}
 	fed, data := v.config.Federation, v.config.Path(homedir.DataDir)
 	if needed, err := upgrade.Needed(data); err != nil {
-		return "", fmt.Errorf("cannot read the server's log (%w): run this as the server's user", err)
+		return "", err
 	} else if !needed {
 		return "Nothing to do: this server's data need no upgrade.", nil
 	}
@@ -48,6 +48,7 @@ func VoteToUpgrade(ctx context.Context, home string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("%s\nOnce %d have voted, the old program publishes two more rounds, and exits with an error about may-begin.new. "+
-		"Start this program then, unless a service manager does.", sentence, federation.Quorum), nil
+	return fmt.Sprintf("%s\nOnce %d have voted, the old program publishes two more rounds, and exits with an error that says \"is a directory\". "+
+		"Start this program then, unless a service manager does.\n"+
+		"If you move, restore or rebuild this server before then, run this again at once, or the old program will not exit.", sentence, federation.Quorum), nil
 }

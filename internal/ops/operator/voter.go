@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/upgrade"
 )
 
 const (
@@ -43,6 +44,9 @@ func findServer(ctx context.Context, home string) (v voter, err error) {
 // A server that was paused for a moment does not know that it is behind.
 func findVoter(ctx context.Context, home string) (voter, error) {
 	v, err := findServer(ctx, home)
+	if err == nil {
+		err = upgrade.CheckDone(v.config.Path(homedir.DataDir))
+	}
 	if err == nil && v.status.CanVote() {
 		v.status, err = v.private.statusAt(ctx, "/status/confirmed")
 	}

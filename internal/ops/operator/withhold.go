@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
+	"github.com/lanternwall/lanternwall/internal/upgrade"
 	"github.com/lanternwall/lanternwall/internal/withhold"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -59,6 +60,9 @@ func lockArchiveHome(home string) (h archiveHome, unlock func(), err error) {
 	} else if err != nil || !ownedByUser(info) { // the server could not read files that another user wrote
 		return h, nil, fmt.Errorf("%s belongs to another user: run this as the one who runs the server or mirror, with sudo -u",
 			home)
+	}
+	if err := upgrade.CheckDone(h.data); err != nil {
+		return h, nil, err
 	}
 	unlock, err = withhold.Lock(h.archivePath())
 	for deadline := time.Now().Add(lockTimeout); errors.Is(err, durable.ErrLocked) && time.Now().Before(deadline); {

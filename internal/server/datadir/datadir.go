@@ -61,11 +61,15 @@ func Open(path string, fed *federation.Federation, self int, logger *slog.Logger
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot lock the data folder (%w): check the disk and its permissions", err)
 	}
-	if err = d.checkOwner(fed); err == nil {
+	writeOwner, err := d.checkOwner(fed)
+	if err == nil {
 		err = d.takeOver(fed)
 	}
 	if err == nil {
 		err = d.enterEra(fed)
+	}
+	if err == nil && writeOwner != nil { // last, so that a folder that is refused stays as it was
+		err = writeOwner()
 	}
 	if err != nil {
 		d.Close()
@@ -98,27 +102,30 @@ func (d *Dir) Unusable(err error) error {
 // ownerLine matches a line of the owner file.
 var ownerLine = regexp.MustCompile(`lanternwall/v1 data of server [1-7] in federation [0-9a-f]{64}\n`)
 
-// checkOwner fails if the owner file names another server and not this one. Otherwise it makes the
-// file right. The file has its line twice, so that one damaged digit cannot name another owner.
-func (d *Dir) checkOwner(fed *federation.Federation) error {
+// checkOwner fails if the owner file names another server and not this one. Unless the file is right, it returns
+// what makes it so. The file has its line twice, so that one damaged digit cannot name another owner.
+func (d *Dir) checkOwner(fed *federation.Federation) (write func() error, err error) {
 	line := fmt.Appendf(nil, "lanternwall/v1 data of server %d in federation %x\n", d.self, fed.ID())
 	want := bytes.Repeat(line, 2)
 	have, _, err := durable.Salvage(d.Path(ownerFile))
+	missing := errors.Is(err, fs.ErrNotExist)
 	switch {
 	case bytes.Equal(have, want):
-		return nil
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
-		return d.Unusable(err)
+		return nil, nil
+	case err != nil && !missing:
+		return nil, d.Unusable(err)
 	case ownerLine.Match(have) && !bytes.Contains(have, line):
-		return d.Unusable(errors.New("it belongs to another server or federation"))
-	default:
-		d.warn(ownerFile, "the file is corrupt", rewriteFile)
+		return nil, d.Unusable(errors.New("it belongs to another server or federation"))
 	}
-	if err := durable.WriteFile(d.Path(ownerFile), want); err != nil {
-		return fmt.Errorf("cannot write to the data folder (%w): make room on its disk", err)
-	}
-	return nil
+	return func() error {
+		if !missing {
+			d.warn(ownerFile, "the file is corrupt", rewriteFile)
+		}
+		if err := durable.WriteFile(d.Path(ownerFile), want); err != nil {
+			return fmt.Errorf("cannot write to the data folder (%w): make room on its disk", err)
+		}
+		return nil
+	}, nil
 }
 
 func roundDir(round uint64) string { return filepath.Join(roundsDir, strconv.FormatUint(round, 10)) }

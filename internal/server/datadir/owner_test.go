@@ -10,14 +10,35 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/upgrade"
 )
+
+// b1f8cdc wrote the owner's line once, and refuses a file that has it twice.
+func TestARefusedFolderKeepsItsOwnerFile(t *testing.T) {
+	dir, fed := t.TempDir(), federationtest.New(federationtest.Options{Seed: "upgrade"}).Federation
+	path, logger := filepath.Join(dir, ownerFile), slog.New(slog.DiscardHandler)
+	must.Get(Open(dir, fed, 2, logger)).Close()
+	twice := must.Get(os.ReadFile(path))
+	once := twice[:len(twice)/2]
+	must.Get(0, os.WriteFile(path, once, 0o600))
+	must.Get(0, os.Mkdir(filepath.Join(dir, LogDir), 0o700))
+	must.Get(0, os.WriteFile(filepath.Join(dir, LogDir, "0000000000000000.log"), must.Get(os.ReadFile("../../upgrade/testdata/segment.bin")), 0o600))
+	_, err := Open(dir, fed, 2, logger)
+	if after := must.Get(os.ReadFile(path)); err != upgrade.ErrUnprepared || !bytes.Equal(after, once) {
+		t.Errorf("it said %v, and left %q", err, after)
+	}
+}
 
 func TestNoFlippedBitChangesAFoldersOwner(t *testing.T) {
 	dir, fed := t.TempDir(), federationtest.New(federationtest.Options{}).Federation
 	path := filepath.Join(dir, ownerFile)
 	opens := func(server int, content []byte) bool {
 		must.Get(0, os.WriteFile(path, content, 0o600))
-		return (&Dir{path: dir, self: server, logger: slog.New(slog.DiscardHandler)}).checkOwner(fed) == nil
+		d, err := Open(dir, fed, server, slog.New(slog.DiscardHandler))
+		if err == nil {
+			d.Close()
+		}
+		return err == nil
 	}
 	must.Get(Open(dir, fed, 2, slog.New(slog.DiscardHandler))).Close()
 	sound := must.Get(os.ReadFile(path))

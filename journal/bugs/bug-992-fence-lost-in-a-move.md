@@ -1,0 +1,19 @@
+# 992: a voter that moves loses its fence (open)
+
+A model that wrote none of the code found it. Three operators vote to upgrade, and then move their servers. With the two that did not vote, they run the new era with the old program. The new one refuses all five. Nothing is lost or forked.
+
+**Cause.** The vote is in the log, and the fence is in `data`, outside any backup. The old program cannot be changed.
+
+These were judged from its code:
+
+| Option | Why not |
+| --- | --- |
+| A fence in a file that a move keeps | The old program reads those alike at a start and in a new era, so it could not start after the move. An older backup would lack the fence anyway |
+| A change that the old program cannot run | It runs every change that it accepts |
+| Taking over an era that has blocks | That needs the old rules |
+| A vote that lasts a minute, cast again by a command that watches the fence | It only narrows the gap, and five operators must keep a command running at once |
+
+**What was done.** `vote upgrade` and the changelog say to run it again after a move, which puts the fence back. The refusal says to keep the data and vote again. That is advice, and no fix.
+Followed once with the real programs, it brought all seven to `serving`.
+
+**Test.** `TestVotersThatMoveDoNotRunTheNewEra`, marked as expected to fail.
