@@ -3,7 +3,7 @@
 // scripts around it.
 //
 // The tab sends it requests as messages, and each gets one reply. This program handles "start",
-// "stop", "lock", "discard", "forget" and "status". It passes the rest to package view, which both clients share.
+// "stop", "check", "lock", "discard", "forget" and "status". It passes the rest to package view, which both clients share.
 package main
 
 import (
@@ -25,6 +25,7 @@ import (
 
 func main() {
 	p := &program{stop: func() error { return nil }}
+	p.folder.OnCleared = func() { tell("cleared") }
 	js.Global().Set("onmessage", js.FuncOf(func(_ js.Value, args []js.Value) any {
 		m := args[0].Get("data")
 		go func() {
@@ -34,9 +35,11 @@ func main() {
 		}()
 		return nil
 	}))
-	js.Global().Call("postMessage", map[string]any{"news": "ready"})
+	tell("ready")
 	select {}
 }
+
+func tell(news string) { js.Global().Call("postMessage", map[string]any{"news": news}) }
 
 // A program may have several pages, in an extension. A browser runs one goroutine at a time, until
 // it blocks, so only commands need mu.
@@ -45,7 +48,7 @@ type program struct {
 
 	folder     abfile.Folder
 	passphrase string
-	client     *client.Client
+	client     *client.Client // nil unless it runs
 	view       *view.View
 	stop       func() error
 }
@@ -72,7 +75,8 @@ func (p *program) answer(method, target string, body []byte) (status int, reply 
 	var o outcome
 	command := map[string]func() error{
 		"start":   func() (err error) { o.Unspent, err = p.start(r); return err },
-		"stop":    p.stop,
+		"stop":    func() error { return p.stop() },
+		"check":   func() error { return client.CheckPassphrase(r.Passphrase) },
 		"lock":    func() error { return p.lock(r.Passphrase) },
 		"discard": p.discardQueue,
 		"forget":  p.forget,
@@ -96,7 +100,7 @@ func (p *program) answer(method, target string, body []byte) (status int, reply 
 
 func (p *program) query(method, target string, body []byte) (status int, reply []byte) {
 	if p.client == nil {
-		return 503, []byte(`{"error":"the client has not started"}`)
+		return 503, []byte(`{"error":"the client is not running"}`)
 	} else if target != "status" {
 		return p.view.Answer(context.Background(), method, target, body)
 	}
@@ -168,7 +172,7 @@ func (p *program) start(r request) (unspent bool, err error) {
 			return false, err
 		}
 	}
-	if p.client != nil {
+	if p.view != nil {
 		return r.Invitation != "", nil
 	}
 	v := view.New(view.Options{Browser: true})
@@ -194,7 +198,8 @@ func (p *program) start(r request) (unspent bool, err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error, 1)
 	go func() { stopped <- c.Run(ctx) }()
-	p.client, p.view, p.passphrase, p.stop = c, v, r.Passphrase, sync.OnceValue(func() error { cancel(); return <-stopped })
+	p.client, p.view, p.passphrase = c, v, r.Passphrase
+	p.stop = sync.OnceValue(func() error { p.client = nil; cancel(); return <-stopped })
 	return unspent, nil
 }
 

@@ -1,6 +1,7 @@
 package abfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,6 +19,8 @@ var ErrStorage = errors.New("the browser's storage cannot be used")
 // [SlotPair], whose two slots are written alternately. A Folder works only in a dedicated worker.
 // Its access handles are exclusive and are never closed, so no other worker can use the files.
 type Folder struct {
+	OnCleared func() // is called when a write finds that the browser has deleted the file
+
 	mu    sync.Mutex
 	files map[string]SlotPair
 }
@@ -31,40 +34,66 @@ func (f *Folder) ReadFile(name string) (data []byte, err error) {
 	return data, nil
 }
 
-// WriteFile implements client.Folder.
+// WriteFile implements client.Folder. A browser may let writes to a deleted file succeed, so it
+// then looks for the file. That wait also lets the worker answer its page between any two writes.
 func (f *Folder) WriteFile(name string, data []byte) error {
-	return f.with(name, func(file SlotPair) error { return file.Write(data) })
+	return f.with(name, func(file SlotPair) error {
+		err := catching(func() error { return file.Write(data) })
+		_, lost := find(name+".0", false)
+		if thrown, ok := lost.(js.Error); ok && thrown.Get("name").String() == "NotFoundError" {
+			f.OnCleared()
+		}
+		return cmp.Or(err, lost)
+	})
 }
 
-func (f *Folder) with(name string, use func(SlotPair) error) (err error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+func catching(do func() error) (err error) {
 	defer func() {
 		if thrown := recover(); thrown != nil { // which is how syscall/js reports an exception
 			err = fmt.Errorf("%w: %v", ErrStorage, thrown)
 		}
 	}()
+	return do()
+}
+
+func (f *Folder) with(name string, use func(SlotPair) error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return catching(func() error {
+		file, err := f.pair(name)
+		if err != nil {
+			return err
+		}
+		return use(file)
+	})
+}
+
+func (f *Folder) pair(name string) (file SlotPair, err error) {
 	if f.files == nil {
 		f.files = map[string]SlotPair{}
 	}
-	file := f.files[name]
+	file = f.files[name]
 	for i := range file {
 		if file[i] == nil {
 			if file[i], err = open(fmt.Sprint(name, ".", i)); err != nil {
-				return fmt.Errorf("%w: %w", ErrStorage, err)
+				return file, fmt.Errorf("%w: %w", ErrStorage, err)
 			}
 			f.files[name] = file
 		}
 	}
-	return use(file)
+	return file, nil
+}
+
+func find(name string, create bool) (js.Value, error) {
+	root, err := promise.Await(js.Global().Get("navigator").Get("storage").Call("getDirectory"))
+	if err != nil {
+		return js.Value{}, err
+	}
+	return promise.Await(root.Call("getFileHandle", name, map[string]any{"create": create}))
 }
 
 func open(name string) (Slot, error) {
-	root, err := promise.Await(js.Global().Get("navigator").Get("storage").Call("getDirectory"))
-	if err != nil {
-		return nil, err
-	}
-	file, err := promise.Await(root.Call("getFileHandle", name, map[string]any{"create": true}))
+	file, err := find(name, true)
 	if err != nil {
 		return nil, err
 	}

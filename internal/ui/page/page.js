@@ -2,12 +2,14 @@
 // Everything shown is set as textContent, never as markup, and nothing is stored
 // in the browser. The rules for when a post may go are the client's, not this script's.
 
-const $ = (selector, within = document) => within.querySelector(selector);
+// In a browser's client, loader.js gives the page a frame, which is in the document only while the client runs.
+const frame = globalThis.lanternwallFrame ?? document.body;
+const $ = (selector, within = frame) => within.querySelector(selector);
 const maxBytes = 160, levels = [100, 1000, 10000, 0], postsAtOnce = 100, keptPosts = 25000;
 
-const pause = globalThis.lanternwall?.pause; // only in an extension, whose client outlasts the page
+const inExtension = globalThis.lanternwallClient?.inBackground; // whose client outlasts the page
 
-let state = null, stopped = false, sending = false, error = "";
+let state = null, stopped = false, sending = false, guardsOffered = false, error = "";
 let draft = null; // what the client last made of the typed text
 const chosen = { least: 0, wait: false }; // the guards that the owner last chose
 let rounds = [], nextRound = 0, postsShown = postsAtOnce, searchWords = [];
@@ -36,7 +38,7 @@ async function order(target, body) {
 // In a browser the client ends with its tab, and what it has not saved is lost. The program and an extension run on.
 function leavingLoses() {
   if (!state || stopped) return false;
-  return ordersOut > 0 || state.browser && !pause && (state.version < orderedAt || state.posts.some((post) => post.unsaved));
+  return ordersOut > 0 || state.browser && !inExtension && (state.version < orderedAt || state.posts.some((post) => post.unsaved));
 }
 
 // Words.
@@ -62,7 +64,7 @@ function element(tag, className, textContent) {
 
 function translate() {
   Object.assign(document.documentElement, { lang: language.code, dir: language.dir });
-  for (const e of document.querySelectorAll("[data-say]")) setText(e, say(pause && e.dataset.extensionSay || e.dataset.say));
+  for (const e of frame.querySelectorAll("[data-say]")) setText(e, say(inExtension && e.dataset.extensionSay || e.dataset.say));
   $("#language").ariaLabel = say("language");
   $("#unchecked").hidden = language.checked;
   levels.forEach((n, i) => setText($("#least").options[i], n ? number(n) : say("ask.any")));
@@ -121,6 +123,7 @@ function showQuestion(asking) {
 
 // This is for a new post. A guard that its owner has raised stays so, and one that was lowered comes back.
 function offerGuards() {
+  guardsOffered = true;
   $("#least").value = Math.max(state.least, chosen.least);
   $("#wait").checked = state.wait || chosen.wait;
 }
@@ -286,7 +289,7 @@ function show() {
   showDraft();
   let condition = state?.condition ?? "connecting";
   if (condition === "connected" && state.proxied) condition = "proxied";
-  if (stopped) condition = state?.browser ? "closed" : "stopped";
+  if (stopped) condition = "stopped";
   // A trouble's sentence is too long for the header, and would move the form.
   const trouble = !stopped && state?.well === false;
   setText($("#condition"), say(trouble ? "is.trouble" : `is.${condition}`));
@@ -323,10 +326,10 @@ const redrawAll = () => document.body.classList.toggle("odd");
 
 async function pollState() {
   for (let fetched = -1, filled = 0; ;) {
-    const first = !state, wasLong = Boolean(state?.visit);
+    const wasLong = Boolean(state?.visit);
     state = await callAPI(`state?since=${stopped ? 0 : state?.version ?? 0}`);
     stopped = false;
-    if (first) offerGuards();
+    if (!guardsOffered) offerGuards();
     if (Boolean(state.visit) === wasLong) show();
     else translate();
     redrawAll();
@@ -345,10 +348,26 @@ async function keepInTouch() {
     await pollState().catch(() => {});
     stopped = true;
     show();
-    if (globalThis.lanternwall) return;
     do await new Promise((done) => setTimeout(done, 2000));
     while (!await listenerKnowsSecret().catch(() => false));
   }
+}
+
+// This is for one run of a browser's client. What its owner has typed and chosen stays for the next.
+async function followRun() {
+  try {
+    await pollState();
+  } finally {
+    [state, orderedAt, rounds, nextRound] = [null, 0, [], 0];
+    $("#mine ul").replaceChildren();
+    translate();
+  }
+}
+
+function forgetDraft() {
+  $("#text").value = "";
+  showQuestion(false);
+  noteTyping();
 }
 
 // This checks what the function proof in handler.go makes.
@@ -373,8 +392,9 @@ $("#yes").addEventListener("click", publish);
 $("#no").addEventListener("click", goBack);
 $("#search").addEventListener("input", () => search().catch(() => {}));
 $("#more").addEventListener("click", () => { postsShown += postsAtOnce; showRounds(); });
-$("#pausing").hidden = !pause;
-$("#pause").addEventListener("click", () => pause());
+$("#pausing").hidden = !inExtension;
+$("#pause").addEventListener("click", () => lanternwall.pause());
 addEventListener("beforeunload", (event) => leavingLoses() && event.preventDefault());
 translate();
-keepInTouch();
+if (globalThis.lanternwallFrame) globalThis.lanternwallPage = { followRun, forgetDraft };
+else keepInTouch();

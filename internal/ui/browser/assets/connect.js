@@ -5,16 +5,29 @@ globalThis.lanternwallClient = {
 
   // connect starts the client, and returns the function that sends it a message.
   connect(receive) {
-    const worker = new Worker("worker.js");
-    worker.onmessage = ({ data }) => receive(data);
-    worker.onerror = (error) => receive({ news: "failed", detail: error.message });
+    let worker;
+    function end() {
+      worker.onmessage = worker.onerror = null;
+      worker.terminate();
+    }
+    function hear(data) {
+      if (data.news === "failed" || data.news === "cleared") end();
+      receive(data);
+    }
+    function launch() {
+      worker = new Worker("worker.js");
+      worker.onmessage = ({ data }) => hear(data);
+      worker.onerror = (error) => hear({ news: "failed", detail: error.message });
+    }
+    launch();
     // A browser may keep a page that was left, frozen, for the back button. Its worker would keep the lock.
-    addEventListener("pagehide", () => worker.terminate());
+    addEventListener("pagehide", end);
     addEventListener("pageshow", (event) => {
       if (!event.persisted) return;
       history.replaceState({ ...history.state, pressed: false }, "");
       location.reload();
     });
-    return (message) => worker.postMessage(message);
+    const orders = { end, restart: () => (end(), launch()) };
+    return (message) => orders[message.target] ? orders[message.target]() : worker.postMessage(message);
   },
 };

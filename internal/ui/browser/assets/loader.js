@@ -1,4 +1,5 @@
-// Waits for a press of the button, starts the client in a worker, and then shows the page that both clients share.
+// Waits for a press of the button, loads the page that both clients share, and only then starts the client in a worker.
+// The client runs only while that page is shown, since nowhere else can its owner cancel a post.
 //
 // Any site can send a visitor here. So until the press, nothing may depend on whether this browser
 // is a member: the script does not read the folder, take the lock or fetch the program.
@@ -8,6 +9,9 @@
   const loader = document.getElementById("loader");
   const extras = document.getElementById("extras").content.firstElementChild.cloneNode(true);
   const offer = document.getElementById("offer").content.firstElementChild.cloneNode(true);
+  const frame = globalThis.lanternwallFrame = document.createElement("div");
+  const pending = new Map(); // the requests that await their replies
+  const stoppedReply = { status: 503, reply: `{"problem":"failed"}` };
   const $ = (id) => loader.querySelector("#" + id) ?? extras.querySelector("#" + id);
   const root = document.documentElement;
   const query = new URLSearchParams(location.search);
@@ -15,7 +19,7 @@
   const linked = location.hash.startsWith("#lanternwall") ? location.hash.slice(1) : "";
   const client = globalThis.lanternwallClient;
   const remember = (more, url) => history.replaceState({ ...history.state, ...more }, "", url);
-  let invitation = linked || (history.state?.taken ?? ""), door = null;
+  let invitation = linked || (history.state?.taken ?? ""), door = null, page = null;
 
   const words = globalThis.loaderWords;
   const wanted = [query.get("lang") ?? "", ...navigator.languages].map((tag) => tag.split("-")[0]);
@@ -34,7 +38,11 @@
 
   // show says one sentence, with the progress bar, the passphrase's form or a button.
   function show(word, control, detail) {
-    if (!loader.isConnected) document.body.replaceChildren(loader);
+    if (frame.isConnected) {
+      frame.replaceWith(loader);
+      for (const answered of pending.values()) answered(stoppedReply);
+      pending.clear();
+    }
     $("sentence").dataset.word = word;
     $("detail").textContent = detail ?? "";
     $("detail").hidden = !detail;
@@ -47,7 +55,8 @@
     show(word, "progress");
     $("progress").removeAttribute("value");
   }
-  $("again").onclick = () => location.reload();
+  // A reload would forget what the owner has chosen on the page, and would not start an extension's client.
+  $("again").onclick = () => page && (globalThis.lanternwall || client.inBackground) ? restart() : location.reload();
   // Opening a link in this tab changes only the fragment.
   addEventListener("hashchange", () => location.hash.startsWith("#lanternwall") && location.reload());
 
@@ -75,7 +84,12 @@
   if (client.inBackground) showWait("starting");
   else show("loading", "progress");
 
-  const pending = new Map();
+  try {
+    page = await loadPage();
+  } catch (error) {
+    return show("failed", "again", String(error));
+  }
+
   let ready = false;
   const send = client.connect((data) => {
     if (data.id) {
@@ -84,13 +98,12 @@
     } else if (data.news === "ready") {
       if (!ready) start("");
       ready = true;
-    } else if (ready && client.inBackground) {
-      location.reload();
     } else if (data.news === "loading") {
       if ($("progress").hidden) show("loading", "progress");
       $("progress").value = data.bytes;
     } else {
-      show(data.news, { failed: "again", paused: "resume" }[data.news], data.detail);
+      ready = false;
+      show(data.news, { failed: "again", cleared: "again", paused: "resume" }[data.news], data.detail);
     }
   });
   function callWorker(method, target, body) {
@@ -102,7 +115,16 @@
   }
   const command = async (target, request) =>
     JSON.parse((await callWorker("POST", target, JSON.stringify(request))).reply);
-  const restart = () => client.inBackground ? send({ target: "restart" }) : location.reload();
+  function restart() {
+    showWait("starting");
+    ready = false;
+    send({ target: "restart" });
+  }
+  // A tab that cannot start its client must leave the lock to one that can.
+  function giveUp(word, control, detail) {
+    if (!client.inBackground) send({ target: "end" });
+    show(word, control, detail);
+  }
   $("resume").onclick = () => send({ target: "resume" });
 
   async function start(passphrase) {
@@ -112,6 +134,7 @@
     const request = { federation, newsroom, invitation, passphrase, read, unguarded: unguarded === "true" };
     const { problem, detail, again, unspent } = await command("start", request);
     if (problem === "locked" || problem === "wrong") {
+      page.forgetDraft();
       show(problem, "unlock");
       $("passphrase").focus();
     } else if (problem === "queueDamaged") {
@@ -125,20 +148,20 @@
       if (!door) await findDoor(); // only now, or a door would learn when a member opens the extension's page
       if (client.inBackground) offerToJoin(door ? "atDoor" : "empty");
       else if (door) joinAtDoor();
-      else show("empty");
+      else giveUp("empty");
     } else if (["used", "refused", "damaged", "foreign"].includes(problem)) {
       const word = invitation === history.state?.taken ? "doorFailed" : problem;
       remember({ taken: "" });
-      (client.inBackground ? offerToJoin : show)(word);
+      (client.inBackground ? offerToJoin : giveUp)(word);
     } else if (problem) {
-      show(problem, again && "again", problem === "failed" && detail);
+      giveUp(problem, again && "again", problem === "failed" && detail);
     } else {
       remember({ taken: "" }, location.pathname + location.search);
       if (!client.inBackground) navigator.storage.persist?.(); // or the browser may drop the folder when its disk is full
       $("unspent").hidden = !unspent || !linked;
-      showPage()
-        .then(() => (unspent || door || client.inBackground) && offerNewLink())
-        .catch((error) => show("failed", "again", String(error)));
+      invitation = "";
+      showPage();
+      if (unspent || door || client.inBackground) offerNewLink();
     }
   }
 
@@ -161,7 +184,7 @@
     invitation = reply?.ok ? await reply.text().catch(() => "") : "";
     remember({ taken: invitation });
     if (invitation) start("");
-    else show({ 429: "doorLimit", 503: "doorEmpty" }[reply?.status] ?? "doorFailed", "again");
+    else giveUp({ 429: "doorLimit", 503: "doorEmpty" }[reply?.status] ?? "doorFailed", "again");
   }
   $("unlock").onsubmit = (event) => {
     event.preventDefault();
@@ -169,35 +192,54 @@
     $("unlock").reset();
   };
 
-  async function showPage() {
+  async function loadPage() {
+    const reply = await fetch("page.html");
+    if (!reply.ok) throw new Error("page.html: status " + reply.status);
+    const { body, scripts } = new DOMParser().parseFromString(await reply.text(), "text/html");
+    for (const e of body.querySelectorAll("noscript")) e.remove();
+    frame.append(...body.childNodes);
+    frame.querySelector("#side").append(extras);
+    for (const { attributes: { src: { value: src } } } of scripts) {
+      await new Promise((onload, failed) => {
+        const onerror = () => failed(new Error(src + " did not load"));
+        document.head.append(Object.assign(document.createElement("script"), { src, onload, onerror }));
+      });
+    }
+    if (!globalThis.lanternwallPage) throw new Error("the page's scripts did not run");
+    return globalThis.lanternwallPage;
+  }
+
+  function showPage() {
     globalThis.lanternwall = {
-      pause: client.inBackground && (() => send({ target: "pause" })),
+      pause() {
+        showWait("starting");
+        send({ target: "pause" });
+      },
       async fetch(target, { method = "GET", body } = {}) {
-        const { status, reply } = await callWorker(method, String(target), body);
+        const { status, reply } = frame.isConnected ? await callWorker(method, String(target), body) : stoppedReply;
         return new Response(reply || null, { status });
       },
     };
-    const page = new DOMParser().parseFromString(await (await fetch("page.html")).text(), "text/html");
-    for (const e of page.querySelectorAll("noscript")) e.remove();
-    document.body.replaceChildren(...page.body.childNodes);
-    document.getElementById("side").append(extras);
-    for (const { attributes } of page.scripts) {
-      await new Promise((onload, onerror) => {
-        const script = document.createElement("script");
-        document.head.append(Object.assign(script, { src: attributes.src.value, onload, onerror }));
-      });
-    }
+    offer.remove();
+    loader.replaceWith(frame);
+    page.followRun().catch((error) => {
+      if (!frame.isConnected) return;
+      if (error instanceof Error) send({ target: "end", body: String(error) }); // or else another page has stopped the client
+      show("failed", "again", error.message);
+    });
   }
 
   // A link alone never erases a key. The servers must have ended that key's membership, and its owner must agree.
   async function offerNewLink() {
-    while (!(await command("status")).ended) await new Promise((later) => setTimeout(later, 1000));
+    while (frame.isConnected && !(await command("status")).ended) await new Promise((later) => setTimeout(later, 1000));
+    if (!frame.isConnected) return;
     $("unspent").hidden = true;
-    document.getElementById("trouble")?.after(offer);
+    frame.querySelector("#trouble").after(offer);
     await new Promise((pressed) => (offer.querySelector("button").onclick = pressed));
-    offer.inert = true;
+    showWait("starting");
     const { problem, detail } = await command("forget", {});
-    if (problem) throw new Error(detail);
+    if (problem) return giveUp("failed", "again", detail);
+    invitation = linked;
     if (linked) remember({}, "#" + linked);
     restart();
   }
@@ -209,10 +251,13 @@
     $("differ").hidden = passphrase === $("same-passphrase").value;
     if (!$("differ").hidden) return;
     $("lock").reset();
-    $("lock").inert = true;
+    const refused = (await command("check", { passphrase })).problem;
+    $("short").hidden = refused !== "short";
+    if (refused) return;
+    showWait("starting"); // a stopped client could take no Cancel
+    $("lock").parentElement.open = false;
     const { problem, detail } = await command("lock", { passphrase });
-    if (problem === "short") $("short").hidden = $("lock").inert = false;
-    else if (problem) show("failed", "again", detail);
+    if (problem) giveUp("failed", "again", detail);
     else restart();
   };
 })();

@@ -209,7 +209,7 @@ func TestRoundsComeAFewAtATime(t *testing.T) {
 
 // The script puts these names together, so no search of it would find them.
 func TestEveryStateHasItsSentence(t *testing.T) {
-	names := strings.Fields("is.disk is.stalled is.connecting is.connected is.proxied is.trouble is.stopped is.closed step.cancelledhere " +
+	names := strings.Fields("is.disk is.stalled is.connecting is.connected is.proxied is.trouble is.stopped step.cancelledhere " +
 		"step.cancelledearlier step.publishedearlier hold.interrupted mine.name mine.earlier write.blank")
 	for _, name := range conditionNames {
 		names = append(names, "is."+name)

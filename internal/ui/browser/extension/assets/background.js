@@ -31,9 +31,13 @@
     announce(latest);
   }
 
-  function fail(detail) {
-    endWorker({ news: "failed", detail });
+  function halt(latest) {
+    endWorker(latest);
     markToolbar("attention");
+  }
+
+  function fail(detail) {
+    halt({ news: "failed", detail });
     setTimeout(() => news.news === "failed" && launch(), restartDelay);
   }
 
@@ -59,6 +63,8 @@
         pending.delete(data.id);
       } else if (data.news === "failed") {
         fail(data.detail);
+      } else if (data.news === "cleared") {
+        halt(data);
       } else if (data.news === "ready") {
         await start({});
         announce(data);
@@ -90,6 +96,11 @@
     async resume() {
       if (await isPaused()) await (await folder()).removeEntry("paused");
       await launch();
+    },
+    // A page has failed, and so could cancel nothing. The client stays stopped until its owner tries again.
+    async end({ body }) {
+      await command("stop");
+      halt({ news: "failed", detail: body });
     },
     restart: launch,
   };
