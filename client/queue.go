@@ -329,6 +329,7 @@ func (q *queue) recall(round uint64) {
 	defer q.mu.Unlock()
 	if b := &q.built[round%2]; b.round == round && b.atHome {
 		b.atHome, b.recalled = false, true
+		q.lastWrite.outdated = true // with a post or without
 		id, kept := q.state.Outbox.Recall(round)
 		q.events.add(Event{Kind: Kept, Post: PostID(id), Reason: kept, Why: kept.Why()})
 		q.events.add(Event{Kind: Changed})

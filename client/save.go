@@ -28,6 +28,7 @@ type outboxWrite struct {
 	file      []byte // kept only for autosaving; nil unless the write has succeeded
 
 	hasChanges bool // the file says that the folder has changes
+	outdated   bool // a round has been recalled since, which the changes cannot say
 
 	added int // posts added since the write began
 }
@@ -123,7 +124,7 @@ func (c *Client) saveChanges() error {
 	}
 
 	c.mu.Lock()
-	if !base.hasChanges { // the outbox may say that the file exists only once it does, and then it counts
+	if base.outdated || !base.hasChanges { // the outbox may say that the file exists only once it does, and then it counts
 		c.state.HasChanges = true
 		c.mu.Unlock()
 		if err := c.save(); err != nil {
