@@ -27,7 +27,7 @@ import (
 )
 
 // format changes with the tables, and with the terms that any text has. An index of another format is made again.
-const format = "2, Unicode " + unicode.Version + " and " + norm.Version
+const format = "3, Unicode " + unicode.Version + " and " + norm.Version
 
 const schema = `
 CREATE TABLE about (format TEXT NOT NULL);

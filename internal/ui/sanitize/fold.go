@@ -26,8 +26,17 @@ func Fold(s string) string {
 			foldRune(&b, r)
 		}
 	}
-	return norm.NFC.String(b.String()) // so that a syllable of Korean is not found inside a longer one
+	s = b.String()
+	for _, spelling := range hamzas {
+		s = strings.ReplaceAll(s, spelling[0], spelling[1])
+	}
+	return norm.NFC.String(s) // so that a syllable of Korean is not found inside a longer one
 }
+
+const hamza, hamzaAbove, waw, yeh = "\u0621", "\u0654", "\u0648", "\u064a"
+
+// A hamza is dropped and its seat is kept, as people do in haste. Before a waw, custom differs on the seat.
+var hamzas = [][2]string{{yeh + hamzaAbove + waw, waw + waw}, {hamza + waw, waw + waw}, {hamzaAbove, ""}, {hamza, ""}}
 
 // common has the characters of one and two bytes, folded. A search folds 50,000 posts.
 var common = sync.OnceValue(func() []string {
@@ -50,7 +59,9 @@ func foldRune(b *strings.Builder, r rune) {
 		r = unicode.ToLower(unicode.ToUpper(r)) // lower case alone keeps ς apart from σ, and ı from i
 		if plain, ok := plainer[r]; ok {
 			b.WriteString(plain)
-		} else if unicode.IsLetter(r) || !isAccent(r) && (r < utf8.RuneSelf || !isInvisible(r)) {
+		} else if r != '\'' && unicode.Is(unicode.Quotation_Mark, r) {
+			b.WriteByte('"')
+		} else if unicode.IsLetter(r) || string(r) == hamzaAbove || !isAccent(r) && (r < utf8.RuneSelf || !isInvisible(r)) {
 			b.WriteRune(r)
 		}
 	}
@@ -64,8 +75,8 @@ func isAccent(r rune) bool {
 // plainer has the spellings that decomposing does not give.
 var plainer = map[rune]string{
 	'ß': "ss", 'æ': "ae", 'œ': "oe", 'ø': "o", 'ł': "l", 'đ': "d", 'ħ': "h",
-	'´': "'", '‘': "'", '’': "'", 'ʼ': "'", 'ʻ': "'", '′': "'", '׳': "'",
-	'“': `"`, '”': `"`, '„': `"`, '«': `"`, '»': `"`, '״': `"`,
+	'´': "'", '‘': "'", '’': "'", '‚': "'", '‛': "'", '‹': "'", '›': "'", 'ʼ': "'", 'ʻ': "'", '′': "'", '׳': "'",
+	'״': `"`,
 	'‐': "-", '‒': "-", '–': "-", '—': "-", '−': "-", '־': "-",
 	'\u0671': "\u0627", '\u0649': "\u064a", '\u06cc': "\u064a", // alef wasla; the dotless and the Persian yeh
 	'\u06a9': "\u0643", '\u0629': "\u0647", '\u0640': "", // the Persian kaf; teh marbuta; tatweel

@@ -8,11 +8,14 @@
 package sanitize
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"unicode"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/bidi"
 )
 
 // maxMarks is how many combining marks may follow a letter. Tibetan and
@@ -36,7 +39,7 @@ func Text(s string) string {
 		}
 		switch {
 		case r == '\n':
-			b.WriteRune('↵')
+			b.WriteRune(r)
 		case r == '\t':
 			b.WriteByte(' ')
 		case i < flagEnd, rightToLeft && isDirectionMark(r):
@@ -47,7 +50,31 @@ func Text(s string) string {
 			b.WriteRune(r)
 		}
 	}
-	return b.String()
+	shown := b.String()
+	if strings.Contains(shown, "\n") {
+		shown = strings.ReplaceAll(shown, "\n", "↵"+lineStart(shown))
+	}
+	return shown
+}
+
+// lineStart returns the mark of a text's own direction, if some of the text runs from the right. An arrow has no
+// direction, so by itself it would let the end of one line change places with the start of the next.
+func lineStart(text string) string {
+	mark, needed := "", false
+	for _, r := range text {
+		switch p, _ := bidi.LookupRune(r); p.Class() {
+		case bidi.L:
+			mark = cmp.Or(mark, "\u200e")
+		case bidi.R, bidi.AL:
+			mark, needed = cmp.Or(mark, "\u200f"), true
+		case bidi.AN:
+			needed = true
+		}
+	}
+	if !needed {
+		return ""
+	}
+	return cmp.Or(mark, "\u200e")
 }
 
 // JSON rewrites compact encoded JSON so that it is safe to print. The JSON keeps its meaning:

@@ -47,7 +47,7 @@ func FuzzPlain(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, s string) {
 		encoded, _ := json.Marshal(s)
-		shown := Text(s)
+		shown := strings.NewReplacer("↵\u200e", "↵", "↵\u200f", "↵").Replace(Text(s))
 		if strings.ContainsFunc(s, isRightToLeft) {
 			shown = strings.NewReplacer("\u200e", "", "\u200f", "", "\u061c", "").Replace(shown)
 		}
