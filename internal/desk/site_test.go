@@ -112,7 +112,7 @@ func TestAMistakeKeepsWhatWasTyped(t *testing.T) {
 	f.post("/search?q=a", "do", "burn").is(400)
 	f.post("/search?q=a", "do", "save", "seen", "x").is(400)
 	f.get("/text/xyz").is(404, "!Proof<")
-	f.get("/search?before=x").is(404)
+	f.get("/search?before=x").is(400)
 	f.get("/starred?skip=-1").is(200, "the tip")
 	f.get("/starred?skip=9").is(200)
 	if c := f.desk.site.Notebook.Read(); len(c.Marks) != 1 || len(c.Searches) != 1 {

@@ -68,7 +68,7 @@ func (s *Site) findPage(r *http.Request, size int) (posts []Post, before string,
 	page := index.Search{Limit: size + 1}
 	if value := r.URL.Query().Get("before"); value != "" {
 		if _, err := fmt.Sscanf(value, placeFormat, &page.Until.Round, &page.Until.Post); err != nil {
-			return nil, "", errNotFound
+			return nil, "", refusal{http.StatusBadRequest, "A number in this address is mistyped."}
 		}
 	}
 	if posts, err = s.Find(r.Context(), typed(r), page); len(posts) > size {

@@ -256,7 +256,7 @@ func TestALargeRoundIsShownAPageAtATime(t *testing.T) {
 	f.wants("/round/0?from=1001", `id="r0p1001"`, `id="r0p2000"`, "from=1001&amp;lang=ar", `<a href="/round/0">All`)
 	f.wants("/round/0/post/1000", `"/round/0#r0p1000"`)
 	f.wants("/round/0/post/2000", `"/round/0?from=2000#r0p2000"`)
-	for _, from := range []string{"01", "0", "2002"} {
+	for _, from := range []string{"0", "2002"} {
 		if w := f.get("/round/0?from=" + from); w.Code != http.StatusNotFound {
 			t.Errorf("from %s: status %d", from, w.Code)
 		}

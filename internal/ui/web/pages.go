@@ -204,7 +204,10 @@ func (s *site) before(r *http.Request) (uint64, error) {
 		return next, behind
 	}
 	n, ok := parseNumber(value)
-	if !ok || n == 0 {
+	if !ok {
+		return 0, errNumber
+	}
+	if n == 0 {
 		return 0, errNotFound
 	}
 	if n > next {
@@ -309,7 +312,10 @@ func (s *site) roundPage(r *http.Request) (reply, error) {
 		return reply{}, err
 	}
 	if value != "" {
-		if !ok || from < 1 || from > uint64(p.Item.Posts) {
+		if !ok {
+			return reply{}, errNumber
+		}
+		if from < 1 || from > uint64(p.Item.Posts) {
 			return reply{}, errNotFound
 		}
 	}

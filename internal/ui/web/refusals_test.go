@@ -16,7 +16,7 @@ func TestAddressesThatNameNothing(t *testing.T) {
 	f.publish("one")
 	f.publish("two")
 	for _, path := range []string{
-		"/api/v1/rounds/01", "/api/v1/rounds/x.bin", "/?before=0", "/?before=01", "/search?q=one&before=x",
+		"/api/v1/rounds/01", "/api/v1/rounds/x.bin", "/?before=0",
 		"/api/v1/rounds/0.x", "/round/0/post/2", "/round/0/post/01", "/round/x/post/1", "/tile/0/x", "/tile/0/x009/x223/x372/x036/x854/x775/808.p/1",
 	} {
 		if w := f.get(path); w.Code != http.StatusNotFound {
@@ -25,6 +25,16 @@ func TestAddressesThatNameNothing(t *testing.T) {
 	}
 	f.wants("/round/2/post/1", "not been published")
 	f.wants("/api/v1/rounds/1.tlog-proof", "index 1")
+}
+
+func TestAMalformedNumberInAQueryIsABadRequest(t *testing.T) {
+	f := newFixture(t)
+	f.publish("one")
+	for _, path := range []string{"/?before=01", "/?before=-1", "/search?q=one&before=x", "/round/0?from=x", "/round/0?from=01"} {
+		if w := f.get(path); w.Code != http.StatusBadRequest {
+			t.Errorf("%s: status %d", path, w.Code)
+		}
+	}
 }
 
 // With every place for a long poll taken, requests that need not wait still get through.

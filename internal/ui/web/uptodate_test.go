@@ -54,6 +54,9 @@ func TestASiteThatIsNotUpToDateCallsNothingNewestOrMissing(t *testing.T) {
 		upToDate = false
 		time.Sleep(2 * time.Second)
 		f.wants("/round/2", `href="/?before=2"`)
+		if w := f.get("/feed.atom"); w.Header().Get("Content-Type") != textType || w.Body.String() != errBehind.Error()+"\n" {
+			t.Errorf("the feed's error is %.80s", w.Body)
+		}
 
 		go func() { time.Sleep(time.Second); f.publish("the third post") }()
 		f.wants("/api/v1/rounds/2?wait=5", "the third post")

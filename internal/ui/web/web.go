@@ -92,7 +92,7 @@ func inDoubt(r *http.Request) bool { return r.Context().Value(confirmedKey{}) ==
 
 // confirmed returns the request, marked with whether it could be confirmed.
 func (o Options) confirmed(r *http.Request) *http.Request {
-	ctx, cancel := context.WithTimeout(r.Context(), maxConfirmWait)
+	ctx, cancel := context.WithTimeout(whileConnected(r), maxConfirmWait)
 	defer cancel()
 	return r.WithContext(context.WithValue(r.Context(), confirmedKey{}, o.Confirm(ctx) == nil))
 }
@@ -138,7 +138,13 @@ func Handler(fed func() *federation.Federation, source Archive, o Options) http.
 	pages("GET /round/{number}", s.roundPage)
 	pages("GET /round/{number}/post/{post}", s.postPage)
 	pages("GET /", func(*http.Request) (reply, error) { return reply{}, errNotFound })
-	scans := s.routeGroup(mux, s.errorPage)
+	scans := s.routeGroup(mux, func(r *http.Request, p httpError) reply {
+		explain := s.errorPage
+		if r.URL.Path == "/feed.atom" {
+			explain = plainError
+		}
+		return explain(r, p)
+	})
 	scans("GET /search", s.search)
 	scans("GET /feed.atom", s.newest(s.cached(s.feed, func(*http.Request) *locale { return english })))
 	return mux
@@ -167,6 +173,7 @@ func (p httpError) Error() string { return english.Say(p.Message) }
 
 var (
 	errNotFound = httpError{http.StatusNotFound, "site.error.none"}
+	errNumber   = httpError{http.StatusBadRequest, "site.error.number"}
 	errBusy     = httpError{http.StatusServiceUnavailable, "site.error.busy"}
 	errBehind   = httpError{http.StatusServiceUnavailable, "site.error.behind"}
 )
@@ -200,7 +207,7 @@ func (s *site) routeGroup(
 	var pool bodyPool
 	// A first try fails with errBehind if the request must be confirmed, since no turn may wait for that.
 	work := func(header http.Header, r *http.Request, e endpoint, firstTry bool) (response, error) {
-		waiting, cancel := context.WithTimeout(r.Context(), maxQueueWait)
+		waiting, cancel := context.WithTimeout(whileConnected(r), maxQueueWait)
 		defer cancel()
 		leave, ok := turns.enter(waiting, r)
 		if !ok {

@@ -109,8 +109,8 @@ func TestStatusAndCaching(t *testing.T) {
 		"200 " + cacheOneHour:     {"/style.css", "/live.js", "/icon.svg"},
 		"200 " + cacheOneSecond:   {"/", "/?before=1", "/?before=99", "/round/1", "/checkpoint", "/policy", "/federation.toml", "/api/v1/info", "/api/v1/rounds/latest", "/api/v1/rounds/latest.bin"},
 		"200 " + cacheNever:       {"/search?q=one"},
-		"400 " + cacheNever:       {"/search", "/search?q=%ff", "/search?q=a+b+c+d+e+f+g+h+i", "/api/v1/rounds/2?wait=soon", "/api/v1/rounds/0?wait=x", "/api/v1/rounds/latest?wait=-1"},
-		"404 " + cacheNever: {"/nothing", "/?before=x", "/round/2", "/round/01", "/round/-1", "/round/1/post/0", "/round/1/post/2",
+		"400 " + cacheNever:       {"/?before=x", "/search", "/search?q=%ff", "/search?q=a+b+c+d+e+f+g+h+i", "/api/v1/rounds/2?wait=soon", "/api/v1/rounds/0?wait=x", "/api/v1/rounds/latest?wait=-1"},
+		"404 " + cacheNever: {"/nothing", "/round/2", "/round/01", "/round/-1", "/round/1/post/0", "/round/1/post/2",
 			"/api/v1/rounds/2", "/api/v1/rounds/1.exe", "/api/v1/rounds/18446744073709551615",
 			"/tile/0/000", "/tile/0/000.p/3", "/tile/data/000.p/1", "/tile/1/000.p/1", "/tile/0/x072/x057/x594/x037/x927/936.p/1"},
 	} {
