@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,26 +29,42 @@ type Folder interface {
 
 // A Dir is a [Folder] on disk.
 type Dir struct {
-	path   string
-	unlock func()
+	path  string
+	claim *durable.Claim
+
+	mu    sync.Mutex
+	known map[string][sha256.Size]byte // the hash of each of the vitalFiles, as last read or written
 }
+
+// vitalFiles are those without which a saved post cannot be read back.
+var vitalFiles = []string{folder.IdentityFile, folder.OutboxFile}
+
+// ErrFolderGone is returned by [Dir.WriteFile]. The client then saves nothing, and takes no part in rounds.
+var ErrFolderGone = errors.New("the folder, or a file in it, was moved, deleted or replaced while the client ran, " +
+	"so nothing more is saved or sent: stop this client, and start it again")
 
 // OpenDir claims the folder at path until Close, and creates it if need be.
 func OpenDir(path string) (*Dir, error) {
 	if err := durable.MkdirAll(path); err != nil {
 		return nil, fmt.Errorf("cannot make the folder (%w): choose another", err)
 	}
-	unlock, err := durable.Lock(path)
+	claim, err := durable.Hold(path)
 	if errors.Is(err, durable.ErrLocked) {
 		return nil, fmt.Errorf("a client is already running in %s: use that one, or stop it first", path)
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot use the folder (%w): check that it is yours", err)
 	}
-	return &Dir{path, unlock}, nil
+	return &Dir{path: path, claim: claim, known: map[string][sha256.Size]byte{}}, nil
 }
 
 // ReadFile implements [Folder].
 func (d *Dir) ReadFile(name string) ([]byte, error) {
+	data, err := d.read(name)
+	d.note(name, data, err == nil)
+	return data, err
+}
+
+func (d *Dir) read(name string) ([]byte, error) {
 	path, err := d.locate(name)
 	if err != nil {
 		return nil, err
@@ -70,17 +88,55 @@ func (d *Dir) locate(name string) (string, error) {
 
 // WriteFile implements [Folder]. It overwrites the version that it replaces: an
 // old outbox would say which texts this client published.
+//
+// It checks the folder first, so as not to overwrite another client's posts, and again afterwards,
+// so as not to confirm what the next start would not find.
 func (d *Dir) WriteFile(name string, data []byte) error {
+	if err := d.check(); err != nil {
+		return err
+	}
 	path, err := d.locate(name)
 	if err != nil {
 		return err
 	}
-	return durable.Shred(path, func() error { return durable.WriteFile(path, data) })
+	d.note(name, nil, false) // until the write succeeds, either version may be there
+	err = durable.Shred(path, func() error { return durable.WriteFile(path, data) })
+	d.note(name, data, err == nil)
+	return cmp.Or(d.check(), err)
+}
+
+// note remembers what a file holds, or that this is not known.
+func (d *Dir) note(name string, data []byte, isKnown bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if delete(d.known, name); isKnown && slices.Contains(vitalFiles, name) {
+		d.known[name] = sha256.Sum256(data)
+	}
+}
+
+// check returns nil only if the folder is still this client's, and as the client left it.
+func (d *Dir) check() error {
+	if err := d.claim.Check(); errors.Is(err, durable.ErrGone) {
+		return ErrFolderGone
+	} else if err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for name, hash := range d.known {
+		data, state, err := durable.Read(filepath.Join(d.path, name))
+		if state == durable.Unknown {
+			return err
+		} else if sha256.Sum256(data) != hash {
+			return ErrFolderGone
+		}
+	}
+	return nil
 }
 
 // Close lets another client use the folder.
 func (d *Dir) Close() error {
-	d.unlock()
+	d.claim.Release()
 	return nil
 }
 
