@@ -120,6 +120,7 @@ type Client struct {
 	recent         atomic.Pointer[Recent]       // nil unless the posts are kept
 
 	lostOutbox bool   // the folder had none at Open
+	wasAdrift  bool   // the last run had no record
 	resumedAt  uint64 // the first round whose record the folder lacked then
 
 	// Only Run's goroutine uses these.
@@ -143,6 +144,7 @@ type Client struct {
 	withdrawn   []uint64     // the posts in the queue that have had their Withdrawn event
 	autosaveErr error
 	built       [2]builtRound // the last rounds built, by round modulo 2
+	graceFrom   time.Time     // the last start or wake
 	graceUntil  time.Time     // see [Status.GraceUntil]
 }
 
@@ -176,6 +178,7 @@ func Open(cfg Config) (*Client, error) {
 	c.state.UseFederation(c.fed) // the owner may have put a new file in the folder
 	c.state.Outbox.UseRules(c.fed)
 	c.state.Outbox.Start(random())
+	c.wasAdrift, c.state.Adrift = c.state.Adrift, true
 	keysFile, _ := cfg.Folder.ReadFile(folder.KeysFile) // failing that, they are fetched
 	c.keys = id.OpenKeys(keysFile)
 	c.unsent, c.resumedAt = c.state.Outbox.Unused(), c.state.Outbox.Resume()
@@ -220,6 +223,7 @@ func (c *Client) Run(ctx context.Context) error {
 	}
 	var saving sync.WaitGroup
 	if c.autosaves {
+		c.autosave() // the folder is whole before any server is dialled
 		saving.Go(func() { c.autosaveLoop(ctx) })
 	}
 	for next := c.runSession(ctx, c.state.Outbox.Resume(), false); c.enterEra(); {
@@ -250,7 +254,7 @@ func (c *Client) runSession(ctx context.Context, resume uint64, newEra bool) uin
 		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: resume, NewEra: newEra, Reads: c.id.Reads,
 		LostOutbox: c.lostOutbox && !newEra, BegunAnew: c.state.BegunAnew && !c.lostOutbox,
 		Lacking: c.lacking(), Receipted: slices.Clone(c.state.Receipted[:]), Settled: c.state.Settled, Fetched: q.keepKeys,
-		Pause: c.pause(), CameLate: c.newest.Load() == nil,
+		Pause: c.pause(), CameLate: c.newest.Load() == nil, Adrift: c.wasAdrift && c.state.Adrift,
 	}
 	if c.state.LastHeader != followsNone {
 		cfg.LastHeader = c.state.LastHeader

@@ -63,8 +63,9 @@ func TestFoldersOfOlderProgramsOpenWholeAndPublishNothingTwice(t *testing.T) {
 		queue string
 		kept  client.Reason
 	}{
-		"cd2b45a": {"kept:1 sent:sent cancelled:cancelling waiting:0 newest:0", client.Voided},
-		"b1f8cdc": {"sent:sent cancelled:cancelling waiting:8 newest:8", client.Upgraded},
+		"77fa7de7": {"kept:1 sent:sent cancelled:cancelling waiting:0 newest:0", client.Voided},
+		"cd2b45a":  {"kept:1 sent:sent cancelled:cancelling waiting:0 newest:0", client.Voided},
+		"b1f8cdc":  {"sent:sent cancelled:cancelling waiting:8 newest:8", client.Upgraded},
 	} {
 		for _, kind := range []string{"program", "browser"} {
 			for _, cameOut := range []bool{true, false} {
@@ -93,7 +94,7 @@ func TestFoldersOfOlderProgramsOpenWholeAndPublishNothingTwice(t *testing.T) {
 						w.runFrom(f)
 						w.until(7, 0.1)
 						w.kill() // just after the first write in the new version
-						if version := must.Get(f.ReadFile(folder.OutboxFile))[0]; version != 2 {
+						if version := must.Get(f.ReadFile(folder.OutboxFile))[0]; version != 3 {
 							t.Errorf("the outbox has version %d", version)
 						}
 						w.runFrom(f)
@@ -118,10 +119,10 @@ func TestFoldersOfOlderProgramsOpenWholeAndPublishNothingTwice(t *testing.T) {
 	}
 }
 
-// The backup is converted a second time. Servers know nothing of what b1f8cdc published, and all that cd2b45a did.
+// The backup is converted a second time. Servers know nothing of what b1f8cdc published, and all that the later ones did.
 func TestAnOlderProgramsBackupPublishesNothingTwice(t *testing.T) {
 	t.Parallel()
-	for commit, why := range map[string]client.Reason{"cd2b45a": client.Copied, "b1f8cdc": client.Upgraded} {
+	for commit, why := range map[string]client.Reason{"77fa7de7": client.Copied, "cd2b45a": client.Copied, "b1f8cdc": client.Upgraded} {
 		factored.simulate(t, period, 1, func(w *testFederation) {
 			w.until(7, 0.05)
 			w.runFrom(w.oldFolder(commit, "program"))

@@ -45,6 +45,7 @@ func (c *Client) enterEra() (entered bool) {
 	c.state.UseFederation(next)
 	c.state.Outbox.UseRules(next)
 	c.fed, c.nextEra = next, nil
+	c.fitGrace()
 	c.mu.Unlock()
 	// If either write fails, the next run learns of the era again.
 	if c.save() == nil {

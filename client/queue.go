@@ -37,8 +37,8 @@ var (
 //
 //   - The post waits while fewer than a hundred members took part two rounds
 //     before. That is only a forecast, and false members can inflate it.
-//   - It waits for 10 to 120 rounds, counted from the first that the client takes part
-//     in. A post that appears just after a client connects points to that client. The
+//   - It waits for 10 to 120 rounds, counted from the first for which the client has
+//     receipts. A post that appears just after a client connects points to that client. The
 //     wait outlasts a restart, and begins afresh after 20 missed rounds in a row.
 //
 // With factored tables the wait is an hour at most, or one round if that is longer. If such
@@ -212,7 +212,15 @@ func (c *Client) leaving() PostID {
 func (c *Client) beginGrace() {
 	if c.autosaves {
 		c.state.Outbox.MarkFound()
-		c.graceUntil = time.Now().Add(cmp.Or(c.pause(), 2*c.fed.Period))
+		c.graceFrom = time.Now()
+		c.fitGrace()
+	}
+}
+
+// fitGrace makes that time as long as the era's rules ask, and never shorter. The caller holds mu.
+func (c *Client) fitGrace() {
+	if until := c.graceFrom.Add(cmp.Or(c.pause(), 2*c.fed.Period)); c.autosaves && until.After(c.graceUntil) {
+		c.graceUntil = until
 	}
 }
 
@@ -300,7 +308,6 @@ func (q *queue) build(
 	defer q.mu.Unlock()
 	q.built[round%2] = builtRound{round: round, post: PostID(post.ID), atHome: true}
 	if err != nil {
-		q.state.Outbox.SatOut(round)
 		return nil, err
 	}
 	q.state.BegunAnew = false
@@ -342,6 +349,7 @@ func (q *queue) Saved(round uint64, client uint32, servers []int) {
 	}
 	q.mu.Lock()
 	q.state.Number, q.state.Confirmed, q.state.Receipted[round%2] = client, true, round
+	q.state.Outbox.Attend(round, time.Now())
 	q.events.add(Event{Kind: Saved, Post: q.built[round%2].post, Round: round, Servers: servers})
 	q.mu.Unlock()
 	if q.fed.Long() {
@@ -361,9 +369,9 @@ func (q *queue) settle(res session.Result) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.state.Settled = max(q.state.Settled, r.Number+1)
+	q.state.Settled, q.state.Adrift = max(q.state.Settled, r.Number+1), false
 	q.events.add(Event{Kind: Verified, Round: r.Number, Record: r, Skipped: skipped})
-	for _, id := range q.state.Outbox.Count(r.Number, res.Missed, q.fed.Period, time.Now()) {
+	for _, id := range q.state.Outbox.Count(r.Number, res.Missed, res.Age, time.Now()) {
 		q.events.add(Event{Kind: Kept, Post: PostID(id), Reason: Missed, Why: Missed.Why()})
 	}
 	evidence := outbox.Evidence{
@@ -386,10 +394,10 @@ func (q *queue) settle(res session.Result) {
 
 // CopyFound writes the outbox at once, with posts or without, because after a crash the copy might
 // not be found again. If that write fails, the write before the next header keeps the posts.
-func (q *queue) CopyFound() {
+func (q *queue) CopyFound(last submission.Name) {
 	q.mu.Lock()
 	q.events.add(Event{Kind: CopyFound})
-	q.state.LastHeader = submission.Name{} // with its posts kept, it may follow the other copy
+	q.state.LastHeader = cmp.Or(last, followsNone) // zeros would follow a later copy too
 	q.keepCopied()
 	q.mu.Unlock()
 	q.save()

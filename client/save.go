@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -34,7 +35,9 @@ type outboxWrite struct {
 }
 
 func (c *Client) write(name string, file []byte) error {
-	if err := c.folder.WriteFile(name, file); err != nil {
+	if err := c.folder.WriteFile(name, file); errors.Is(err, ErrFolderGone) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("cannot write to the folder (%w): make room on its disk", err)
 	}
 	return nil
@@ -76,24 +79,30 @@ func (c *Client) save() error {
 func (c *Client) autosaveLoop(ctx context.Context) {
 	ticker := time.NewTicker(autosaveInterval)
 	defer ticker.Stop()
-	for ctx.Err() == nil {
-		c.mu.Lock()
-		age, known, period := time.Since(c.lastWrite.startedAt), c.lastWrite.file != nil, c.fed.Pace()
-		c.mu.Unlock()
-		if age >= quietAfterWrite {
-			var err error
-			// After a failed write nobody knows which outbox the folder has. And a client
-			// that is in no rounds must still erase cancelled posts, and make room for new ones.
-			if !known || age >= 2*period {
-				err = c.save()
-			}
-			c.setAutosaveErr(cmp.Or(err, c.saveChanges()))
-		}
+	for {
 		select {
 		case <-ticker.C:
+			c.autosave()
 		case <-ctx.Done():
+			return
 		}
 	}
+}
+
+func (c *Client) autosave() {
+	c.mu.Lock()
+	age, known, period := time.Since(c.lastWrite.startedAt), c.lastWrite.file != nil, c.fed.Pace()
+	c.mu.Unlock()
+	if age < quietAfterWrite {
+		return
+	}
+	var err error
+	// After a failed write nobody knows which outbox the folder has. And a client
+	// that is in no rounds must still erase cancelled posts, and make room for new ones.
+	if !known || age >= 2*period {
+		err = c.save()
+	}
+	c.setAutosaveErr(cmp.Or(err, c.saveChanges()))
 }
 
 // withdraw makes every cancellation final, unless it came after a cut-off that the client knows.

@@ -98,7 +98,7 @@ func TestAutosavingDoesNotShowOnTheNetwork(t *testing.T) {
 		s.simulate(t, period, 1, func(w *testFederation) {
 			w.folder.slow = autosaveInterval - time.Millisecond
 			if !s.autosaves {
-				time.Sleep(7 * time.Nanosecond) // the other starts so much later
+				time.Sleep(2*w.folder.slow + 7*time.Nanosecond) // the other first dials so much later, and no server sees it start
 			}
 			w.run()
 			w.post("text")

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -78,25 +79,33 @@ func TestAVisitorWithARestoredFolderLosesNoRoundAndPublishesNothingTwice(t *test
 	}
 }
 
-// Two liars name a false header, so the copy makes one of its own. Its owner may leave before it learns more.
+// Two liars hide the admission, beside a server that has yet to hear of it, so the copy makes a header of its own. If
+// they only name a false header, it makes none. Its owner may leave before it learns more.
 func TestACopyThatHasMadeASecondHeaderLeavesAndIsInTheNextRound(t *testing.T) {
 	liars := firstChoices(t, 1)
-	for _, stays := range []bool{true, false} {
+	for _, c := range []struct{ stays, hidden bool }{{true, true}, {false, true}, {true, false}, {false, false}} {
 		factored.simulate(t, day, 1, func(w *testFederation) {
 			w.visit(2)
 			restore := w.backUp()
 			w.visit(3)
 			restore()
 			w.set(serverBehaviour{status: func(s *wire.Status) { s.Last.Header[0]++ }}, liars...)
+			if c.hidden {
+				var first sync.Once
+				w.set(hidesCopy, liars...)
+				w.set(serverBehaviour{status: func(s *wire.Status) {
+					first.Do(func() { hidesCopy.status(s) })
+				}}, allBut(liars)...)
+			}
 			w.do(func() { clear(w.headers); clear(w.uploads) })
 			w.run()
-			if stays {
+			if c.stays {
 				w.wantVisit(client.Unsure, time.Minute)
 			}
 			time.Sleep(2 * time.Second)
 			w.crash()
-			if _, uploads, _ := w.traffic(3); len(uploads) == 0 {
-				t.Error("the copy made no header")
+			if _, uploads, _ := w.traffic(3); len(uploads) > 0 != c.hidden {
+				t.Errorf("%+v: the copy sent a header to %v", c, uploads)
 			}
 			w.set(serverBehaviour{}, liars...)
 			w.until(4, 0.5)

@@ -159,6 +159,9 @@ func (m *member) onEvent(c *client.Client, e client.Event) {
 		m.tell(history.Published, e)
 		m.flush()
 	case client.Kept:
+		if e.Reason == client.Copied {
+			delete(m.sent, e.Round) // that round had the other copy, and the owner has been told
+		}
 		if e.Reason != client.Missed {
 			m.background.Go(func() { m.lookUp(e.Post) })
 		} else if c.SendAgain(e.Post); e.Round != 0 {

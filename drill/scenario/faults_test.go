@@ -272,19 +272,10 @@ func restored(clients []int, asOf float64) fault {
 	})
 }
 
-// excused does nothing, but lets rounds leave some clients out.
-func excused(clients []int) fault {
-	f := ofClients(clients, func(*member) func() { return func() {} })
-	f.away = clients
-	return f
-}
-
 // copied runs a second client beside each, on an old folder.
 func copied(clients []int, asOf float64) fault {
-	f := withBackups(clients, asOf, func(m *member) func() {
+	return withBackups(clients, asOf, func(m *member) func() {
 		_, stop := m.run(m.backup)
 		return stop
 	})
-	f.away = clients // two copies can keep each other out
-	return f
 }

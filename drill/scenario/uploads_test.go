@@ -96,13 +96,10 @@ func TestLiarsCannotHerdClients(t *testing.T) {
 }
 
 // The copies start with posts that a round has just closed on, before its record is out.
-// The copy that is admitted keeps the other out for as long as it runs. So their owners close
-// them three rounds later, and every post must then come out, once.
+// A round admits one of each pair. The other must find that out, and keep its post. No round
+// may lack a member, and once the owners have closed the copies every post must come out, once.
 func TestCopiedFoldersRepeatNoPost(t *testing.T) {
-	scenario{posts: []int{3 * crowd, 0, 0, 0, 0, 0, 0, 0, 0}, faults: []fault{
-		copied(clients(5), 2.9).during(4.01, 7.3),
-		excused(clients(5)).during(8.01, 8.02), // the ledger refuses a header that does not name the closed copy's last
-	}}.play(t)
+	scenario{posts: []int{3 * crowd, 0, 0, 0, 0, 0, 0, 0, 0}, faults: []fault{copied(clients(5), 2.9).during(4.01, 9.1)}}.play(t)
 }
 
 // The folders come back with waiting posts that have been published since.

@@ -200,18 +200,19 @@ func (s *clientRun) Build(round uint64, terms record.Terms, cutOff time.Time, nu
 }
 
 func (s *clientRun) Saved(round uint64, _ uint32, servers []int) {
+	s.outbox.Attend(round, s.time().Wall)
 	s.w.checkReceipt(s.client, round, servers)
 }
 
-func (s *clientRun) CopyFound() {
+func (s *clientRun) CopyFound(submission.Name) {
 	s.w.require(false, "promise 2: client %d takes its folder for a copy, and would keep its posts back", s.number)
 }
 
-func (s *clientRun) Yield(submission.Admission, bool) { s.CopyFound() }
+func (s *clientRun) Yield(to submission.Admission, _ bool) { s.CopyFound(to.Header) }
 
 func (s *clientRun) Settle(res session.Result) {
 	s.sender.StepTo(res.Record.Number + 1)
-	s.outbox.Count(res.Record.Number, res.Missed, s.w.fed.Period, s.time().Wall)
+	s.outbox.Count(res.Record.Number, res.Missed, res.Age, s.time().Wall)
 	id, published, _ := s.outbox.Settle(res.Record, outbox.Evidence{
 		Federation: s.w.fed.ID(), Included: res.Included, Digests: res.Digests, WholeTables: s.w.fed.Tables == federation.Whole,
 	})

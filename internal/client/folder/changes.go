@@ -56,7 +56,7 @@ func (id *Identity) ReadState(read func(name string) (file []byte, exists bool, 
 	if err != nil {
 		return nil, err
 	}
-	isOld := outboxFile[0] < stateVersion
+	isOld := outboxFile[0] == 1
 	if !isOld && !s.HasChanges {
 		return s, nil
 	}
@@ -75,6 +75,8 @@ func (id *Identity) ReadState(read func(name string) (file []byte, exists bool, 
 		return nil, err
 	} else if len(changes) < len(Receipt{}) { // they are of another outbox
 		return s, nil
+	} else if outboxFile[0] == 2 {
+		return s, s.apply(widenChanges(changes, v2SlotSize))
 	}
 	if round := binary.BigEndian.Uint64(changes); round != 0 {
 		s.Receipted[round%2], s.Number, s.Confirmed = round, binary.BigEndian.Uint32(changes[8:]), true

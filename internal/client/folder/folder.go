@@ -33,7 +33,7 @@ const (
 
 const (
 	identityVersion = 1
-	stateVersion    = 2 // of the outbox file, and of the changes that belong to it
+	stateVersion    = 3 // of the outbox file, and of the changes that belong to it
 	saltSize        = 16
 )
 
@@ -163,6 +163,9 @@ type State struct {
 	// Proxied means that the client last ran with a proxy. An older copy of the identity may not know that.
 	Proxied bool
 
+	// Adrift means that the client has had no record since its start.
+	Adrift bool
+
 	// LastHeader names the last header that was made from this folder. It is zero if that is not known.
 	LastHeader [4]byte
 
@@ -176,6 +179,7 @@ type State struct {
 	holders [federation.Size]holder // whose the Moves are; zeros in a file from before they were noted
 
 	unremembered bool // only while converting: the outbox is from before servers remembered admissions
+	lacksCounts  bool // likewise: its posts have only the time that their missed rounds took
 }
 
 // A holder is the start of the hash of a server's identity key.
@@ -196,6 +200,7 @@ func (s *State) UseFederation(fed *federation.Federation) {
 		}
 		s.holders[i] = current
 	}
+	s.convertCounts(fed)
 }
 
 // A Move is a server's addresses for clients, whose signature has been checked.
@@ -213,7 +218,8 @@ const (
 	holdersOffset = outboxOffset + outbox.SnapshotSize
 	headerOffset  = holdersOffset + federation.Size*len(holder{})
 	waitOffset    = headerOffset + len(State{}.LastHeader)
-	stateSize     = waitOffset + 1
+	adriftOffset  = waitOffset + len(outbox.StoredWait{})
+	stateSize     = adriftOffset + 1
 )
 
 // SealState encrypts s under a key that only the identity yields. The result
@@ -255,7 +261,10 @@ func (id *Identity) SealState(s *State) []byte {
 		plain = append(plain, h[:]...)
 	}
 	plain = append(plain, s.LastHeader[:]...)
-	plain = append(plain, s.Outbox.StoredWait())
+	wait := s.Outbox.StoredWait()
+	if plain = append(append(plain, wait[:]...), 0); s.Adrift {
+		plain[adriftOffset] = 1
+	}
 	return aead.Seal(file, nil, plain, []byte{stateVersion})
 }
 
@@ -269,8 +278,8 @@ func (id *Identity) OpenState(file []byte) (*State, error) {
 	plain, err := id.outboxCipher().Open(nil, nil, file[1:], file[:1])
 	if err != nil {
 		return nil, errOutbox
-	} else if file[0] == 1 {
-		return convertState(plain)
+	} else if file[0] < stateVersion {
+		return convertState(file[0], plain)
 	}
 	return parseState(plain)
 }
@@ -303,6 +312,7 @@ func parseState(plain []byte) (*State, error) {
 		s.holders[i] = holder(plain[holdersOffset+i*len(holder{}):])
 	}
 	copy(s.LastHeader[:], plain[headerOffset:])
-	s.Outbox.RestoreWait(plain[waitOffset])
+	s.Outbox.RestoreWait(outbox.StoredWait(plain[waitOffset:]))
+	s.Adrift = plain[adriftOffset] != 0
 	return s, nil
 }

@@ -78,7 +78,7 @@ func (o *Outbox) forecast(round uint64) uint64 {
 // held returns 1 if a guard keeps p out of a round.
 func (o *Outbox) held(p *Post, round uint64) int {
 	return lessOrEqual(o.forecast(round)+1, uint64(p.minCrowd)) |
-		int(p.hasNewcomerWait)&lessOrEqual(round+1, o.firstRound+o.newcomerWait)
+		int(p.hasNewcomerWait)&lessOrEqual(round+1, o.waitEnd(round))
 }
 
 // Errors of [Outbox.Cancel].

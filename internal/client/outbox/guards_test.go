@@ -70,7 +70,7 @@ func TestTrapTheNewcomersWaitIsCountedFromTheStart(t *testing.T) {
 				if cutOff && (round-first)%MaxMissed != 0 && round < want-1 {
 					continue
 				}
-				if sent := box.Take(anyRound(round, 0)).ID != 0; sent != (round == want) || box.Wait() != max(int(want-round)-1, 0) {
+				if sent := takePart(&box, anyRound(round, 0)).ID != 0; sent != (round == want) || box.Wait() != max(int(want-round)-1, 0) {
 					t.Fatalf("a wait until %d: in round %d sent %v, with %d rounds left", want, round, sent, box.Wait())
 				}
 			}

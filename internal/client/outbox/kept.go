@@ -32,9 +32,6 @@ const (
 	allReasons = Unrecovered<<1 - 1
 )
 
-// MaxMissed is how many published rounds a client may miss before its waiting posts are kept.
-const MaxMissed = 20
-
 // gravest returns the one of a set of reasons that the owner is told: Copied, then those for which
 // servers may have read the post, and then the first.
 func (r Reason) gravest() Reason {
@@ -80,39 +77,6 @@ func (o *Outbox) KeepAll(why Reason) (ids [Slots]uint64) {
 // atRest returns 1 if the post is neither in a round nor cancelled.
 func (p *Post) atRest() int { return equal(p.cancelledAt, 0) &^ int(p.sent) }
 
-// Count counts the rounds that the client has missed, up to one that it is about to settle. missed says
-// whether that one was published without the client. Rounds that were skipped count too, whatever became of them.
-// Count keeps each post that has waited through [MaxMissed] such rounds. If it has counted any, it returns the IDs of the
-// posts that newly wait for their owner, with zeros for the other slots.
-//
-// Taking part does not begin the count again, or an attacker could admit a client in just the rounds
-// for which its post is not ready.
-func (o *Outbox) Count(round uint64, missed bool, period time.Duration, now time.Time) (ids []uint64) {
-	if round < o.counted { // after a restart
-		return nil
-	}
-	rounds, each := round-o.counted, uint64(period.Milliseconds())
-	if o.counted = round + 1; missed {
-		rounds++
-	}
-	if rounds == 0 {
-		return nil
-	}
-	ids = make([]uint64, Slots)
-	for i := range o.slots {
-		p := &o.slots[i]
-		// Rounds from before a post was written do not count, so its count is never more than its age.
-		age := (milliseconds(now) - least(p.writtenAt, milliseconds(now))) & -uint64(lessOrEqual(1, p.ID))
-		before := uint64(p.missed)
-		room := least(age, MaxMissed*each)
-		after := before + least(min(rounds, MaxMissed)*each, room-least(before, room))
-		isOver := 1 - lessOrEqual(after, (MaxMissed-1)*each)
-		ids[i] = p.ID & -uint64(isOver&p.atRest()&equal(uint64(p.kept), 0))
-		p.missed, p.kept = uint32(after), p.kept|Missed&Reason(-isOver)
-	}
-	return ids
-}
-
 // Release lets a kept post go again. It counts as written now, so it stays out of a round
 // whose cut-off has passed.
 func (o *Outbox) Release(id uint64, now time.Time) error {
@@ -121,7 +85,8 @@ func (o *Outbox) Release(id uint64, now time.Time) error {
 			if p.Kept() == 0 {
 				return ErrNotKept
 			}
-			p.kept, p.missed, p.found, p.writtenAt = 0, 0, 0, milliseconds(now)
+			p.kept, p.found, p.writtenAt = 0, 0, milliseconds(now)
+			p.missed, p.missedTime, p.placed = 0, 0, o.isPresent(now)
 			if p.salt == [2]uint64{} { // it is from before salts, and servers may have seen one of its nonces
 				p.salt = newSalt()
 			}

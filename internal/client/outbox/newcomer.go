@@ -1,30 +1,40 @@
 package outbox
 
-import "cmp"
+import (
+	"cmp"
+	"encoding/binary"
+)
 
 // This file has the newcomer's wait (docs/protocol/client.md, "Delaying and cancelling a post").
-// It goes by round numbers, and never by a clock or by the queue.
+// It goes by receipts and round numbers, and never by a clock or by the queue.
 
 // A newcomer waits for this many rounds, at least and at most. With rounds of over 30 s, it waits an hour or one round at most.
 const MinWait, MaxWait = 10, 120
 
+func (o *Outbox) waitRange() (least, most uint64) {
+	most = o.within(MaxWait)
+	return max(most*MinWait/MaxWait, 1), most
+}
+
 func (o *Outbox) drawWait(random uint32) uint64 {
-	most := o.within(MaxWait)
-	least := max(most*MinWait/MaxWait, 1)
+	least, most := o.waitRange()
 	return least + uint64(random)%(most-least+1)
 }
 
-// fitWait cuts what is left of the wait down to what the rules allow. With long rounds the wait has run on since
+// fitWait cuts what is left of the wait down to what the rules allow. With long rounds a wait that has begun has run on since
 // the last round that the client took, because a visitor is closed nearly all the time.
 func (o *Outbox) fitWait() {
+	if least, most := o.waitRange(); o.hasWait && o.absentFrom == 0 && (o.newcomerWait < least || o.newcomerWait > most) {
+		o.newcomerWait = o.drawWait(o.nextRandom >> 16) // it was drawn for another period, and has not begun
+	}
 	o.newcomerWait = o.within(uint64(o.Wait()))
-	if o.firstRound != 0 || o.hasWait && o.hasLongRounds() {
+	if o.firstRound != 0 || o.absentFrom != 0 && o.hasLongRounds() {
 		o.firstRound = o.unused
 	}
 }
 
 // Start is called once, when the client starts. It draws the newcomer's wait from 64 random bits,
-// unless one has been restored. The wait is counted in round numbers from the first call of Take after that.
+// unless one has been restored. The wait is counted in round numbers from the first call of Attend after that.
 // So short rounds in which the client was closed do not count, and a short break cannot move the wait's end.
 func (o *Outbox) Start(random uint64) {
 	if !o.hasWait {
@@ -34,23 +44,20 @@ func (o *Outbox) Start(random uint64) {
 }
 
 // isReturn reports whether a client that takes this round next has missed so many that it is a newcomer again.
-func (o *Outbox) isReturn(round uint64) bool { return o.unused > 0 && round >= o.unused+MaxMissed }
+func (o *Outbox) isReturn(round uint64) bool {
+	return o.absentFrom > 0 && round >= o.absentFrom+MaxMissed
+}
 
-// arrive begins the wait, if this is the first round since a start or a long absence.
+// arrive draws a fresh wait after a long absence.
 func (o *Outbox) arrive(t NextRound) {
 	if o.isReturn(t.Round) {
-		o.newcomerWait, o.firstRound, o.nextRandom = o.drawWait(o.nextRandom), 0, t.WaitRandom
+		o.newcomerWait, o.nextRandom = o.drawWait(o.nextRandom), t.WaitRandom
+		o.firstRound, o.absentFrom = 0, 0
 	}
-	o.firstRound = cmp.Or(o.firstRound, t.Round)
 }
 
-// SatOut says that no header left for a round that was taken. Nobody saw the client in that
-// round, so the newcomer's wait does not begin with it.
-func (o *Outbox) SatOut(round uint64) {
-	if o.firstRound == round {
-		o.firstRound = 0
-	}
-}
+// waitEnd returns the first round after the wait. One that has not begun would begin with the given round.
+func (o *Outbox) waitEnd(round uint64) uint64 { return cmp.Or(o.firstRound, round) + o.newcomerWait }
 
 // Wait returns how many more rounds the newcomer's wait lasts.
 func (o *Outbox) Wait() int {
@@ -71,16 +78,20 @@ func (o *Outbox) WaitAt(round uint64) int {
 	return o.Wait()
 }
 
-// StoredWait returns one more than [Outbox.Wait], or zero if no wait has been drawn. The round in
-// which a wait ended is never stored, because a post that it held appeared in just that round.
-func (o *Outbox) StoredWait() uint8 {
+// A StoredWait is one more than [Outbox.Wait], and then the round from which the client has been absent. It is zero if
+// no wait has been drawn. The round in which a wait ended is never stored, because a post that it held appeared in just that round.
+type StoredWait [1 + 8]byte
+
+// StoredWait returns what the folder keeps of the wait.
+func (o *Outbox) StoredWait() StoredWait {
 	if !o.hasWait {
-		return 0
+		return StoredWait{}
 	}
-	return uint8(o.Wait() + 1)
+	return StoredWait(binary.BigEndian.AppendUint64([]byte{uint8(o.Wait() + 1)}, o.absentFrom))
 }
 
 // RestoreWait undoes [Outbox.StoredWait].
-func (o *Outbox) RestoreWait(stored uint8) {
-	o.newcomerWait, o.hasWait = uint64(max(stored, 1)-1), stored > 0
+func (o *Outbox) RestoreWait(stored StoredWait) {
+	o.newcomerWait, o.hasWait = uint64(max(stored[0], 1)-1), stored[0] > 0
+	o.absentFrom = binary.BigEndian.Uint64(stored[1:])
 }

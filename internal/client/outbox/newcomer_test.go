@@ -2,12 +2,18 @@ package outbox
 
 import "testing"
 
+// takePart takes a round, and gets its receipts.
+func takePart(box *Outbox, next NextRound) Post {
+	defer box.Attend(next.Round, next.Now)
+	return box.Take(next)
+}
+
 func TestTwentyMissedRoundsDrawAFreshWait(t *testing.T) {
 	var box Outbox
 	box.Start(7 << 32)
 	round := uint64(1000)
 	for ; round < 1000+MinWait; round++ {
-		box.Take(anyRound(round, 0))
+		takePart(&box, anyRound(round, 0))
 	}
 	for _, c := range []struct {
 		missed uint64
@@ -16,7 +22,7 @@ func TestTwentyMissedRoundsDrawAFreshWait(t *testing.T) {
 		round += c.missed
 		foretold, next := box.WaitAt(round), anyRound(round, 0)
 		next.WaitRandom = 33
-		box.Take(next)
+		takePart(&box, next)
 		if round++; foretold != c.want || box.Wait() != max(c.want-1, 0) {
 			t.Errorf("%+v: a wait of %d was foretold, and %d is left after a round", c, foretold, box.Wait())
 		}
@@ -30,9 +36,9 @@ func TestTrapTheStoredWaitIsTheSameWithAndWithoutPosts(t *testing.T) {
 	source.Add(1, "waits", Guards{Crowd: AnyCrowd}, written)
 	source.Add(2, "does not", unguarded, written)
 	for round := uint64(1000); round < 1030; round++ {
-		idle.Take(anyRound(round, 0))
-		source.Take(anyRound(round, 0))
-		if want := uint8(max(1015-int(round), 1)); idle.StoredWait() != want || source.StoredWait() != want {
+		takePart(&idle, anyRound(round, 0))
+		takePart(&source, anyRound(round, 0))
+		if want := uint8(max(1015-int(round), 1)); idle.StoredWait()[0] != want || source.StoredWait() != idle.StoredWait() {
 			t.Fatalf("round %d: %d without posts, and %d with them", round, idle.StoredWait(), source.StoredWait())
 		}
 	}

@@ -40,9 +40,13 @@ type Post struct {
 	hasNewcomerWait uint8  // 1 or 0
 	kept            Reason // a set of reasons; unless it is empty, the post goes in no further round
 
-	salt   [2]uint64 // random, and hashed into the nonce
-	missed uint32    // the periods of the rounds that the client has missed while this post waited, in milliseconds
-	found  uint8     // 1 if it was here at the last start or wake; this is in no snapshot
+	salt  [2]uint64 // random, and hashed into the nonce
+	found uint8     // 1 if it was here at the last start or wake; this is in no snapshot
+
+	// See [Outbox.Count].
+	missed     uint8  // the rounds that the client has missed while this post waited
+	missedTime uint32 // the least time that they took, in milliseconds
+	placed     uint8  // 1 if a receipt has shown that the post is older than every round still to be counted
 }
 
 // setIf makes p a copy of q if when is 1, and leaves p alone if when is 0. It takes constant time.
@@ -60,7 +64,9 @@ func (p *Post) setIf(when int, q *Post) {
 	p.kept ^= (p.kept ^ q.kept) & Reason(mask)
 	p.salt[0] ^= (p.salt[0] ^ q.salt[0]) & mask
 	p.salt[1] ^= (p.salt[1] ^ q.salt[1]) & mask
-	p.missed ^= (p.missed ^ q.missed) & uint32(mask)
+	p.missed ^= (p.missed ^ q.missed) & uint8(mask)
+	p.missedTime ^= (p.missedTime ^ q.missedTime) & uint32(mask)
+	p.placed ^= (p.placed ^ q.placed) & uint8(mask)
 	p.found ^= (p.found ^ q.found) & uint8(mask)
 	for i := 0; i < record.MaxText; i += 8 {
 		a, b := binary.LittleEndian.Uint64(p.Text[i:]), binary.LittleEndian.Uint64(q.Text[i:])
@@ -86,7 +92,9 @@ type Outbox struct {
 	slots   [Slots]Post // oldest first, and unused ones last
 
 	// These are in no snapshot.
-	newcomerWait, firstRound uint64                 // in rounds; the round of the first Take, or zero
+	absentFrom               uint64                 // see [Outbox.Attend]; zero if a newcomer has had no receipts yet
+	presentUntil             uint64                 // in Unix milliseconds: a post that is written before then is placed by the last receipts
+	newcomerWait, firstRound uint64                 // in rounds; the round from which that counts, or zero
 	hasWait                  bool                   // newcomerWait has been drawn or restored
 	nextRandom               uint32                 // draws the one that takes its place after a long absence
 	forecasts                [2]forecast            // at their round modulo 2
@@ -145,6 +153,7 @@ func (o *Outbox) Add(id uint64, text string, g Guards, now time.Time) error {
 	}
 	padded := record.Pad(record.Post{Text: text})
 	o.slots[n] = Post{ID: id, Padded: padded, writtenAt: milliseconds(now), minCrowd: minCrowds[g.Crowd], salt: newSalt()}
+	o.slots[n].placed = o.isPresent(now)
 	if !g.NoWait {
 		o.slots[n].hasNewcomerWait = 1
 	}
@@ -196,6 +205,7 @@ func (o *Outbox) Take(t NextRound) (taken Post) {
 		selected &^= o.held(p, t.Round) | p.cancelledBefore(cutOff, now) | lessOrEqual(1, uint64(p.kept)) | inGrace&int(p.found)
 		searching &^= selected
 		// If the clock has been set back, a post must not wait for the clock to catch up.
+		p.distrustClock(now)
 		p.writtenAt ^= (p.writtenAt ^ now) & -uint64(lessOrEqual(now, p.writtenAt))
 		marked := *p
 		marked.sent, marked.round, marked.Nonce = 1, t.Round, t.Nonces.of(p, t.Round)
@@ -293,7 +303,7 @@ func hasDigest(hash [32]byte, digests record.Digests) (listed int) {
 
 const (
 	// SlotSize is the length of a post in a snapshot, or in the changes.
-	SlotSize = 8 + 1 + 8 + 8 + 8 + 2 + 1 + 8 + 1 + record.MaxText + 16 + 4
+	SlotSize = 8 + 1 + 8 + 8 + 8 + 2 + 1 + 8 + 1 + record.MaxText + 16 + 4 + 1
 
 	// SnapshotSize is the length of every snapshot.
 	SnapshotSize = 8 + 8 + Slots*SlotSize
@@ -314,7 +324,8 @@ func (p *Post) encode(b *cryptobyte.Builder) {
 	b.AddBytes(p.Text[:])
 	b.AddUint64(p.salt[0])
 	b.AddUint64(p.salt[1])
-	b.AddUint32(p.missed)
+	b.AddUint32(p.missedTime)
+	b.AddUint8(p.placed | p.missed<<1)
 }
 
 // decode reads a slot, and reports whether the slot is unused or holds a valid post.
@@ -322,10 +333,11 @@ func (p *Post) decode(s *cryptobyte.String) bool {
 	if !s.ReadUint64(&p.ID) || !s.ReadUint8(&p.sent) || !s.ReadUint64(&p.round) || !s.ReadUint64(&p.writtenAt) ||
 		!s.ReadUint64(&p.cancelledAt) || !s.ReadUint16(&p.minCrowd) || !s.ReadUint8(&p.hasNewcomerWait) ||
 		!s.ReadUint64(&p.Nonce) || !s.ReadUint8(&p.Length) || !s.CopyBytes(p.Text[:]) ||
-		!s.ReadUint64(&p.salt[0]) || !s.ReadUint64(&p.salt[1]) || !s.ReadUint32(&p.missed) {
+		!s.ReadUint64(&p.salt[0]) || !s.ReadUint64(&p.salt[1]) || !s.ReadUint32(&p.missedTime) || !s.ReadUint8(&p.missed) {
 		return false
 	}
 	p.sent, p.kept = p.sent&1, Reason(p.sent>>1)
+	p.placed, p.missed = p.missed&1, p.missed>>1
 	if p.ID == 0 {
 		return true
 	}

@@ -38,7 +38,8 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		"cancelled late": {{ID: 1, Padded: queued(1, "b").Padded, cancelledAt: uint64(later.UnixMilli())}},
 		"kept":           {{ID: 1, Padded: queued(1, "b").Padded, kept: Voided}},
 		"found":          {{ID: 1, Padded: queued(1, "b").Padded, found: 1}},
-		"missed":         {{ID: 1, Padded: queued(1, "b").Padded, minCrowd: 10000, missed: 19 * 60_000}},
+		"missed":         {{ID: 1, Padded: queued(1, "b").Padded, minCrowd: 10000, missed: 19}},
+		"placed":         {{ID: 1, Padded: queued(1, "b").Padded, minCrowd: 10000, placed: 1}},
 		"by a copy":      {queued(1, "b"), queued(2, "y")},
 		"lost":           {queued(1, "b")},
 	}
@@ -70,6 +71,7 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		recalled := box
 		recalled.Recall(7)
 		box.Count(7, true, time.Minute, later)
+		box.Attend(7, later)
 		box.MarkFound()
 		box.KeepAll(Copied)
 		box.Settle(&record.Record{Number: 7, Verdict: record.Verdict{Outcome: record.Voided}}, Evidence{})

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,14 +24,14 @@ type copyFinder struct {
 	fed      *federation.Federation
 	queue    Queue
 
-	reports  perServer[*wire.Status] // the latest, since a copy was last found
+	reports  perServer[*wire.Status] // the latest
 	askAt    perServer[time.Time]    // a server that has been asked is not asked again before then
 	own      [2]submission.Admission // the last headers made, by round modulo 2
 	hasBuilt bool                    // in this session
-	found    bool                    // a copy has been found since the last header was made
+	keptTo   uint64                  // the round after the copy's last admission for which the posts have been kept
 	unseen   uint64                  // the round after the last that was settled by its brief alone, with no receipt
 
-	// named is the admission in each server's latest Status. Unlike the reports, it outlasts the finding of a copy.
+	// named is the admission in each server's latest Status. Unlike the reports, it outlasts a visit.
 	named perServer[submission.Admission]
 
 	// afterAborts is the round after a run of unopened rounds that the client has not used.
@@ -47,16 +48,23 @@ type copyFinder struct {
 func (c *copyFinder) onStatus(l *Link) {
 	*c.reports.of(l.peer), *c.named.of(l.peer) = l.status, l.status.Last
 	*c.earlier.of(l.peer) = c.predatesOutbox(l.status)
-	if c.servers.count(c.reportsCopy) >= MinAgreeing {
-		if !c.found {
-			c.queue.CopyFound()
+	var foreign []submission.Admission
+	for _, p := range c.servers.peers {
+		if c.reportsCopy(p) {
+			foreign = append(foreign, *c.named.of(p))
 		}
-		c.found, c.reports, c.own = true, perServer[*wire.Status]{}, [2]submission.Admission{}
+	}
+	if len(foreign) >= MinAgreeing {
+		// The earliest is no later than an honest server's, so liars cannot excuse a copy that is yet to come.
+		found := slices.MinFunc(foreign, func(a, b submission.Admission) int { return cmp.Compare(a.Round, b.Round) })
+		c.keptTo = found.Round + 1
+		c.dealer.onCopyFound()
+		c.queue.CopyFound(found.Header)
 	}
 }
 
 // forgetReports is called between visits, since much can happen in one long round.
-func (c *copyFinder) forgetReports() { c.found, c.reports = false, perServer[*wire.Status]{} }
+func (c *copyFinder) forgetReports() { c.reports = perServer[*wire.Status]{} }
 
 // admissionTo returns the key's admission to a round, if three servers agree on it, and whether three
 // of those take it for the lost outbox's.
@@ -73,7 +81,7 @@ func (c *copyFinder) admissionTo(round uint64) (a submission.Admission, lostOutb
 // yield leaves a round to another folder's admission. Like a first header, it ends the excuse of a lost outbox.
 func (c *copyFinder) yield(to submission.Admission, lostOutbox bool) {
 	c.queue.Yield(to, lostOutbox)
-	c.found, c.emptyAt, c.earlier = false, time.Time{}, perServer[bool]{}
+	c.emptyAt, c.earlier = time.Time{}, perServer[bool]{}
 }
 
 // predatesOutbox reports whether a Status names a round that was already open when a lost outbox was begun
@@ -86,7 +94,7 @@ func (c *copyFinder) predatesOutbox(s *wire.Status) bool {
 // onBuild notes the header that the client has made for a round, if it made one.
 func (c *copyFinder) onBuild(round uint64, claim [32]byte) {
 	if c.queue.Unsent() > round {
-		c.own[round%2], c.hasBuilt, c.found = submission.Admission{Round: round, Header: submission.NameOf(claim)}, true, false
+		c.own[round%2], c.hasBuilt = submission.Admission{Round: round, Header: submission.NameOf(claim)}, true
 		c.emptyAt = time.Time{}
 	}
 }
@@ -115,10 +123,10 @@ func (c *copyFinder) nextInTurn() uint64 { return max(c.queue.Unsent(), c.afterA
 // copy, whose original still runs. That one disregards rounds that close within three paces of its start.
 func (c *copyFinder) hasWaited() bool { return c.clock.due(c.notBefore) }
 
-// reportsCopy reports whether a server names an admission that was not this folder's.
+// reportsCopy reports whether a server names an admission that was not this folder's, and for which no posts have been kept.
 func (c *copyFinder) reportsCopy(p *peer) bool {
 	report := *c.reports.of(p)
-	if report == nil || report.Last.Round == 0 || *c.earlier.of(p) {
+	if report == nil || report.Last.Round < max(c.keptTo, 1) || *c.earlier.of(p) {
 		return false
 	}
 	own := c.own[report.Last.Round%2]
@@ -144,14 +152,15 @@ func (c *copyFinder) allows(round uint64) bool {
 	followsOn := c.hasBuilt && round <= c.nextInTurn()
 	opensEra := round == eraBegan+2 && unsent >= eraBegan // the two rounds before it admit nobody
 	needsKeys := c.long && c.dealer.isDue(round)          // of three servers, one passes on every new key
-	return (followsOn || opensEra) && !needsKeys || c.found || c.countClearing(round) >= MinAgreeing
+	return (followsOn || opensEra) && !needsKeys && round >= c.keptTo || c.countClearing(round) >= MinAgreeing
 }
 
 // awaited returns the next round that the client could take part in, if that must wait for more reports.
 func (c *copyFinder) awaited() (round uint64, waiting bool) {
 	for round = max(c.schedule.next, c.queue.Unused()); round <= c.schedule.next+1; round++ {
 		if r := c.schedule.round(round); r != nil && !c.clock.due(c.schedule.deadlineOf(r)) {
-			return round, c.schedule.isReady(r) && !c.allows(round)
+			isLost := round < c.keptTo && !c.long // a visitor asks on, until it can yield the round
+			return round, c.schedule.isReady(r) && !c.allows(round) && !isLost
 		}
 	}
 	return 0, false

@@ -80,6 +80,13 @@ func (d *dealer) onStands(n *dealing) {
 	}
 }
 
+// onCopyFound ends the dealing, since the copy's has taken its place.
+func (d *dealer) onCopyFound() {
+	if d.newest != nil {
+		d.newest.end = 0
+	}
+}
+
 // onRecord ends the dealing where the ledger does. A record that the client skipped may have ended it too.
 func (d *dealer) onRecord(r *record.Record, skipped bool) {
 	switch n := d.newest; {

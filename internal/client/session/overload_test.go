@@ -32,7 +32,7 @@ func (s *testSession) links() int {
 // startAlone is start, once the client has only its entry.
 func startAlone(t *testing.T) *testSession {
 	s := start()
-	s.copies.found = true // so that it asks nobody about copies
+	s.copies.hasBuilt, s.copies.afterAborts = true, 1<<62 // so that it asks nobody about copies
 	s.step(Event{})
 	if s.links() != 1 {
 		t.Fatalf("the client has %d links", s.links())

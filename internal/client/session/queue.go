@@ -26,8 +26,8 @@ type Queue interface {
 	// Settle hands over the result of each round that the client follows.
 	Settle(Result)
 	// CopyFound says that another copy of the folder has taken part. It may have published any post
-	// that is now waiting.
-	CopyFound()
+	// that is now waiting. The next header follows the copy's, which has that name.
+	CopyFound(submission.Name)
 	// Yield uses up the round of an admission that the folder did not make, and lets the next header follow
 	// that one. Unless it is the lost outbox's, it may hold any post that is now waiting.
 	Yield(to submission.Admission, lostOutbox bool)
@@ -44,4 +44,7 @@ type Result struct {
 
 	Missed bool   // the round was published, and the client has no receipt for it
 	Why    string // why a post would be missing
+
+	// Age is how long ago the round closed. It is zero unless three servers have confirmed the clock.
+	Age time.Duration
 }

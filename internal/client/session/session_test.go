@@ -43,7 +43,7 @@ func (s *testSession) Dial(*Link, int) Socket      { return nopSocket{} }
 func (s *testSession) Unused() uint64              { return s.unused }
 func (s *testSession) Unsent() uint64              { return s.unused }
 func (s *testSession) Saved(uint64, uint32, []int) {}
-func (s *testSession) CopyFound()                  {}
+func (s *testSession) CopyFound(submission.Name)   {}
 
 func (s *testSession) Yield(submission.Admission, bool) {}
 func (s *testSession) Settle(Result)                    {}
