@@ -29,6 +29,7 @@ type socket struct {
 	writers *sync.WaitGroup
 	deliver func(wire.Message, error) (more bool)
 	leaves  func(round uint64) bool // see [Client.leaves]
+	asked   askedRounds
 
 	mu        sync.Mutex
 	conn      wire.Conn      // nil while dialling
@@ -64,7 +65,12 @@ func (n *network) read(ctx context.Context, k *socket, conn wire.Conn) {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	for more, limit := true, update.Limit(n.id.Reads); more; {
 		m, err := conn.Receive(limit)
-		limit = max(limit, update.Heralded(n.fed, n.id.Reads, m))
+		if u, ok := m.(*wire.Update); ok && u.Detail != wire.NoDetail {
+			k.asked.onDetails(u.Round)
+			limit = update.Limit(n.id.Reads)
+		} else if ok && k.asked.has(u.Round) {
+			limit = max(limit, update.Heralded(n.fed, n.id.Reads, m))
+		}
 		more = k.deliver(m, err)
 	}
 }
@@ -123,6 +129,7 @@ func (k *socket) send(m wire.Message) error {
 	if upload, ok := m.(*wire.Upload); ok && !k.leaves(upload.Round) {
 		return net.ErrClosed
 	}
+	k.asked.onSend(m)
 	return k.conn.Send(m)
 }
 
