@@ -92,6 +92,26 @@ func TestAPostThatIsWrittenOutOfTouchMissesOnlyLaterRounds(t *testing.T) {
 	}
 }
 
+func TestALongerPeriodExcusesNoMissedRound(t *testing.T) {
+	t.Parallel()
+	factored.simulate(t, period, 1, func(w *testFederation) {
+		w.until(3, 0.05)
+		w.cutOff.Store(true)
+		w.run()
+		w.post("old")
+		w.stop()
+		w.cutOff.Store(false)
+		w.until(25, 0.5)
+		w.startNewEraWith(2 * period)
+		w.do(func() { w.start = w.start.Add(-24 * period) }) // so that this round's deadline stays
+		w.until(27, 0.05)
+		w.run()
+		w.until(30, 0.05)
+		w.wantPublished("old")
+		w.wantKept(client.Missed)
+	})
+}
+
 func TestRestartsCountNoRoundAsMissed(t *testing.T) {
 	t.Parallel()
 	for s, end := range map[testConfig]func(*testFederation){

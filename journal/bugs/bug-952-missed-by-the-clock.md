@@ -24,4 +24,4 @@ One byte for each post. A client that was adrift may dial every server for the t
 
 ## Test
 
-`TestAPostThatIsWrittenOutOfTouchMissesOnlyLaterRounds` and `TestTheGuardsHoldWhateverHappens`. `TestRestartsCountNoRoundAsMissed` tried the lead that each restart counts two rounds. It passed before this change, since receipts were already saved.
+`TestALongerPeriodExcusesNoMissedRound`, `TestAPostThatIsWrittenOutOfTouchMissesOnlyLaterRounds` and `TestTheGuardsHoldWhateverHappens`. `TestRestartsCountNoRoundAsMissed` tried the lead that each restart counts two rounds. It passed before this change, since receipts were already saved.
