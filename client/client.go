@@ -167,6 +167,7 @@ func Open(cfg Config) (*Client, error) {
 		}
 		return nil, err
 	}
+	finishRekeying(cfg.Folder, id, cfg.Passphrase) // failing that, either key opens the outbox
 	if c.state, err = readState(cfg, id); err != nil {
 		return nil, err
 	}

@@ -182,6 +182,7 @@ func CheckPassphrase(passphrase string) error {
 }
 
 // SetPassphrase locks a folder with a new passphrase, or unlocks the folder for good if next is empty.
+// The outbox gets a new key too. No client may be running in the folder, and one that was opened before must be opened again.
 func SetPassphrase(f Folder, current, next string) error {
 	if err := CheckPassphrase(next); err != nil {
 		return err
@@ -190,7 +191,38 @@ func SetPassphrase(f Folder, current, next string) error {
 	if err != nil {
 		return err
 	}
-	return f.WriteFile(folder.IdentityFile, id.Seal(next))
+	if err := finishRekeying(f, id, current); err != nil {
+		return err
+	}
+	id.Rekey()
+	if err := f.WriteFile(folder.IdentityFile, id.Seal(next)); err != nil {
+		return err
+	}
+	finishRekeying(f, id, next) // the passphrase has changed either way, and Open tries again
+	return nil
+}
+
+// finishRekeying writes the outbox with its new key, if it has one, and then erases the old key.
+func finishRekeying(f Folder, id *folder.Identity, passphrase string) error {
+	if !id.IsRekeying() {
+		return nil
+	}
+	if _, err := f.ReadFile(folder.OutboxFile); !errors.Is(err, fs.ErrNotExist) { // a lost outbox must still look lost
+		fed, err := readFederation(f, id)
+		if err != nil {
+			return err
+		}
+		state, err := readState(Config{Folder: f, Autosave: true}, id)
+		if err != nil {
+			return err
+		}
+		state.UseFederation(fed)
+		if err := f.WriteFile(folder.OutboxFile, id.SealState(state)); err != nil {
+			return err
+		}
+	}
+	id.EndRekeying()
+	return f.WriteFile(folder.IdentityFile, id.Seal(passphrase))
 }
 
 func readIdentity(f Folder, passphrase string) (*folder.Identity, error) {

@@ -20,7 +20,7 @@ const outboxTagSize = 16
 func outboxTag(outboxFile []byte) []byte { return outboxFile[len(outboxFile)-outboxTagSize:] }
 
 func (id *Identity) changesCipher(outboxFile []byte) cipher.AEAD {
-	return newCipher([]byte("lanternwall/v1 changes file\x00"), id.Federation[:], id.Key.Seed(), outboxFile)
+	return newCipher([]byte("lanternwall/v1 changes file\x00"), id.Federation[:], id.outboxSecret(), outboxFile)
 }
 
 // A Receipt is the last round for which five receipts came, or zero, and the client's number in it. The changes
@@ -53,7 +53,9 @@ func (id *Identity) ReadState(read func(name string) (file []byte, exists bool, 
 		return new(State), nil // deleting the file is how a user recovers from corruption
 	}
 	s, err := id.OpenState(outboxFile)
-	if err != nil {
+	if err != nil && id.IsRekeying() {
+		return id.beforeRekeying().ReadState(read, autosaves)
+	} else if err != nil {
 		return nil, err
 	}
 	isOld := outboxFile[0] == 1

@@ -25,14 +25,14 @@ import (
 // The files' names.
 const (
 	FederationFile = "federation.toml" // as published when the client joined
-	IdentityFile   = "identity"        // written when joining
+	IdentityFile   = "identity"        // written when joining, and at a change of passphrase or proxy
 	OutboxFile     = "outbox"          // written once a round
 	ChangesFile    = "changes"         // written every few seconds, by a client that has a page
 	KeysFile       = "server-keys"     // written about once an hour
 )
 
 const (
-	identityVersion = 1
+	identityVersion = 2 // version 1 has no secrets
 	stateVersion    = 3 // of the outbox file, and of the changes that belong to it
 	saltSize        = 16
 )
@@ -46,7 +46,7 @@ var (
 	errIdentity = errors.New("the file " + IdentityFile + " is damaged, or from a newer Lanternwall: " +
 		"restore it from a copy, upgrade, or join in a new folder")
 	errOutbox = errors.New("the file " + OutboxFile + " is damaged: " +
-		"delete it to go on without any posts that were waiting in it")
+		"put back the newest " + IdentityFile + " if you restored an older one, or else delete " + OutboxFile + " to go on without any posts that were waiting in it")
 	errChanges = errors.New("the file " + ChangesFile + " is damaged: " +
 		"delete it to go on without your newest posts; older ones then wait for your word")
 	errNewer = errors.New("the file " + OutboxFile + " is damaged, or from a newer Lanternwall: " +
@@ -60,6 +60,10 @@ type Identity struct {
 	Enrolment  []byte // federation.EnrolmentSize bytes
 	Reads      bool   // the client is sent every round's posts
 	Proxy      string
+
+	// secret goes into the keys of the outbox and the changes, unless it is zero. Those files may still
+	// be sealed with former, which differs only between [Identity.Rekey] and [Identity.EndRekeying].
+	secret, former [32]byte
 }
 
 // Seal encrypts the identity under a passphrase. With an empty passphrase, the encryption only
@@ -75,6 +79,8 @@ func (id *Identity) Seal(passphrase string) []byte {
 	}
 	b.AddUint8(reads)
 	addString(&b, id.Proxy)
+	b.AddBytes(id.secret[:])
+	b.AddBytes(id.former[:])
 	header := make([]byte, 2+saltSize)
 	header[0], header[1] = identityVersion, uint8(min(len(passphrase), 1))
 	rand.Read(header[2:])
@@ -87,7 +93,7 @@ func addString(b *cryptobyte.Builder, s string) {
 
 // OpenIdentity undoes [Identity.Seal].
 func OpenIdentity(file []byte, passphrase string) (*Identity, error) {
-	if len(file) < 2+saltSize || file[0] != identityVersion || file[1] > 1 {
+	if len(file) < 2+saltSize || file[0] < 1 || file[0] > identityVersion || file[1] > 1 {
 		return nil, errIdentity
 	}
 	header, locked := file[:2+saltSize], file[1] == 1
@@ -100,6 +106,9 @@ func OpenIdentity(file []byte, passphrase string) (*Identity, error) {
 	// An earlier release sealed with the passphrase in whichever form it came.
 	for _, form := range slices.Compact([]string{norm.NFC.String(passphrase), passphrase, norm.NFD.String(passphrase)}) {
 		if plain, err := identityCipher(header, form).Open(nil, nil, file[len(header):], header); err == nil {
+			if header[0] == 1 {
+				plain = append(plain, make([]byte, 2*len(Identity{}.secret))...)
+			}
 			return parseIdentity(plain)
 		}
 	}
@@ -116,7 +125,7 @@ func parseIdentity(s cryptobyte.String) (*Identity, error) {
 	var text cryptobyte.String
 	if !s.CopyBytes(id.Federation[:]) || !s.ReadBytes(&seed, ed25519.SeedSize) ||
 		!s.ReadBytes(&id.Enrolment, federation.EnrolmentSize) || !s.ReadUint8(&reads) || reads > 1 ||
-		!s.ReadUint16LengthPrefixed(&text) || !s.Empty() {
+		!s.ReadUint16LengthPrefixed(&text) || !s.CopyBytes(id.secret[:]) || !s.CopyBytes(id.former[:]) || !s.Empty() {
 		return nil, errIdentity
 	}
 	id.Key, id.Reads, id.Proxy = ed25519.NewKeyFromSeed(seed), reads == 1, string(text)
@@ -141,7 +150,7 @@ func newCipher(parts ...[]byte) cipher.AEAD {
 }
 
 func (id *Identity) outboxCipher() cipher.AEAD {
-	return newCipher([]byte("lanternwall/v1 outbox file\x00"), id.Federation[:], id.Key.Seed())
+	return newCipher([]byte("lanternwall/v1 outbox file\x00"), id.Federation[:], id.outboxSecret())
 }
 
 // State is what changes as a client runs.
