@@ -102,6 +102,8 @@ type Config struct {
 	// Permit is a file that is there only if this server has never signed in this log. Without it,
 	// an empty Dir counts as lost. The Log removes it once Dir has a log.
 	Permit string
+	// Permits, if set, reports whether the contents of that file are meant for this key and this log.
+	Permits func(file []byte) bool
 	// Mark, if set, is a file in which the Log keeps the height that it has saved, and the step at
 	// which it last signed. It should be where a loss or an old copy of Dir does not reach.
 	// A second copy of its votes is beside it: see [VotesCopy]. It signs nothing that it cannot save to both.

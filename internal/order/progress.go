@@ -81,8 +81,11 @@ func (p *progress) load(height int64, empty bool) error {
 		p.cfg.Logger.Warn("the mark of this server's progress is damaged, and will be written again: check the disk",
 			"where", p.cfg.Mark)
 	}
-	_, err = os.Stat(p.cfg.Permit)
-	permitted := err == nil && height == 0
+	permit, state, err := durable.Read(p.cfg.Permit)
+	if err != nil {
+		return err
+	}
+	permitted := state == durable.Present && height == 0 && (p.cfg.Permits == nil || p.cfg.Permits(permit))
 	p.forgotten = math.MaxInt64
 	if !permitted && (empty || HasLostVotes(p.cfg.Dir)) || markDamaged || p.reached() > height {
 		p.lost.Store(true)

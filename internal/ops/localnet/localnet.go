@@ -59,7 +59,7 @@ func Create(dir string, p Plan) (*Net, error) {
 		if p.Adjust != nil {
 			p.Adjust(n, &settings)
 		}
-		if err := homedir.PermitNewKey(Home(dir, n)); err != nil {
+		if err := homedir.PermitNewKey(Home(dir, n), secrets.Key(n)); err != nil {
 			return nil, err
 		}
 		if err := homedir.WriteHome(Home(dir, n), secrets.Key(n), settings); err != nil {

@@ -140,7 +140,7 @@ func Init(home string, site Site) error {
 		return fmt.Errorf("%w: choose another with --port or --url", err)
 	}
 	return createHome(home, card.Marshal(), func() error {
-		if err := homedir.PermitNewKey(home); err != nil {
+		if err := homedir.PermitNewKey(home, key); err != nil {
 			return err
 		}
 		return homedir.WriteHome(home, key, settings)

@@ -176,7 +176,7 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 	err = nil
 	// A server that comes from an earlier era with all its votes has cast none in this one.
 	if hasLog && earlier && !order.HasLostVotes(d.Path(LogDir)) {
-		err = durable.WriteFile(d.Path(homedir.PermitFile), nil)
+		err = durable.WriteFile(d.Path(homedir.PermitFile), homedir.Permit(fed.Server(d.self).Order, fed.EraID()))
 	}
 	if err == nil && earlier {
 		err = eraseEras(d.path, fed, fed.Era(), 0) // [RoundFiles.Erase] takes each record once the archive has it
@@ -205,7 +205,7 @@ func EraseAllEras(path string, fed *federation.Federation) error {
 
 // eraseEras is [EraseAllEras], but spares the snapshots from era on, and the unsigned record of a round that is not before next.
 func eraseEras(path string, fed *federation.Federation, era int, next uint64) error {
-	keys, err := keyring.Open(filepath.Join(path, KeysDir))
+	keys, err := keyring.Open(filepath.Join(path, KeysDir), era)
 	if err != nil {
 		return err
 	}

@@ -62,6 +62,8 @@ type Status struct {
 	AwaitsRound    bool `json:"awaits_round,omitempty"`    // it is catching up only for a round that may not be co-signed yet
 	CrowdTooSmall  bool `json:"too_few,omitempty"`         // the newest round was aborted for too small a crowd
 
+	KeyNotOverwritten bool `json:"key_not_overwritten,omitempty"` // an old sealing key may be left on the disk
+
 	PeriodTooShort bool `json:"period_too_short,omitempty"` // see federation.CheckPeriod
 
 	LogAheadSeconds int64 `json:"log_ahead_seconds,omitempty"` // of this server's clock, if that is over ledger.MaxClockLead

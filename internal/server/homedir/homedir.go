@@ -35,10 +35,6 @@ const (
 // the secrets there belong to. The founding era has none.
 const EraFile = "era.toml"
 
-// PermitFile, in the data folder, is empty. It is there while the key has signed nothing in the log
-// that comes next, and lets the server begin that log. No backup has it, and it is lost with the data.
-const PermitFile = "may-begin"
-
 // Contents are the parsed files of a home folder.
 type Contents struct {
 	Home       string // the folder's path
@@ -112,14 +108,6 @@ func WriteHome(dir string, key *federation.ServerKey, settings Settings) error {
 		return err
 	}
 	return durable.WriteFile(filepath.Join(dir, KeyFile), key.Marshal())
-}
-
-// PermitNewKey lets the server of a home whose key is being made begin a log.
-func PermitNewKey(dir string) error {
-	if err := durable.MkdirAll(filepath.Join(dir, DataDir)); err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(dir, DataDir, PermitFile), nil)
 }
 
 // ReadFile parses one of an operator's files. If it cannot, the error ends with advice.

@@ -4,6 +4,7 @@ package keyring
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,18 +12,23 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/submission/fast"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
-const suffix = ".v1.key"
+// noteSuffix, after the name of the keys' folder, names an empty file beside it. See [Keyring.NotOverwritten].
+const noteSuffix = "-not-overwritten"
 
-// A Keyring holds at most one key for each serial number. Secret may be called
+// A Keyring holds one era's keys. Secret and NotOverwritten may be called
 // from any goroutine, and the other methods from only one goroutine.
 type Keyring struct {
 	dir string
+	era int
+
+	unnoted atomic.Bool // a key was not overwritten, and no note of that could be saved
 
 	mu   sync.RWMutex
 	keys []key // copy-on-write
@@ -34,10 +40,10 @@ type key struct {
 	secret *submission.SealingSecret // nil, as is public, if the disk could not read the file
 }
 
-// Open reads the keys in dir. A file that is not a valid key is shredded: a lost key
+// Open reads the keys in dir. A file that is not a valid key of this era is shredded: a lost key
 // is replaced within two rounds, and half of a key is still a secret. A file that the disk cannot
 // read may be readable at the next start. So it stays until its key would have been erased.
-func Open(dir string) (*Keyring, error) {
+func Open(dir string, era int) (*Keyring, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
@@ -45,32 +51,53 @@ func Open(dir string) (*Keyring, error) {
 	if err != nil {
 		return nil, err
 	}
-	k := &Keyring{dir: dir}
+	k := &Keyring{dir: dir, era: era}
 	for _, file := range files {
 		path := filepath.Join(dir, file.Name())
 		data, lost, err := durable.Salvage(path)
 		if err != nil {
 			return nil, err
 		}
-		serial, _ := strconv.ParseUint(strings.TrimSuffix(file.Name(), suffix), 10, 64)
-		if lost && path == k.path(serial) {
+		number, _, _ := strings.Cut(file.Name(), ".")
+		serial, _ := strconv.ParseUint(number, 10, 64)
+		named := path == k.path(serial)
+		if lost && named {
 			k.keys = append(k.keys, key{serial: serial})
-		} else if secret, err := fast.ParseSealingSecret(data); err == nil && path == k.path(serial) {
+		} else if secret, err := fast.ParseSealingSecret(data); err == nil && named {
 			k.keys = append(k.keys, key{serial, secret.Public(), secret})
-		} else if err := shred(path); err != nil {
+		} else if err := k.shred(path); err != nil {
 			return nil, err
 		}
 	}
 	return k, nil
 }
 
-func shred(path string) error {
-	return durable.Shred(path, func() error { return durable.Remove(path) })
+// shred removes a key's file, even if it cannot be overwritten: the key is safer without a name.
+func (k *Keyring) shred(path string) error {
+	err := durable.ShredOrFail(path, func() error { return durable.Remove(path) })
+	if !errors.Is(err, durable.ErrNotOverwritten) {
+		return err
+	}
+	if durable.WriteFile(k.dir+noteSuffix, nil) != nil {
+		k.unnoted.Store(true)
+	}
+	return nil
 }
 
-func (k *Keyring) path(serial uint64) string {
-	return filepath.Join(k.dir, fmt.Sprint(serial, suffix))
+// NotOverwritten reports whether an erased key may be left on the disk. That lasts until the operator deletes the note of it.
+func (k *Keyring) NotOverwritten() bool {
+	_, note, _ := durable.Lstat(k.dir + noteSuffix)
+	return note != durable.Absent || k.unnoted.Load()
 }
+
+func fileName(era int, serial uint64) string {
+	if era == 0 {
+		return fmt.Sprintf("%d.v1.key", serial)
+	}
+	return fmt.Sprintf("%d.era-%d.v1.key", serial, era)
+}
+
+func (k *Keyring) path(serial uint64) string { return filepath.Join(k.dir, fileName(k.era, serial)) }
 
 func (k *Keyring) snapshot() []key {
 	k.mu.RLock()
@@ -112,24 +139,32 @@ func (k *Keyring) Public(serial uint64) ([]byte, error) {
 	if err := durable.MkdirAll(k.dir); err != nil {
 		return nil, err
 	}
-	path := k.path(serial)
-	if err := durable.Shred(path, func() error { return durable.WriteFile(path, data) }); err != nil {
+	if err := k.keepOnly(func(key key) bool { return key.serial != serial }); err != nil {
 		return nil, err
 	}
-	others := slices.DeleteFunc(slices.Clone(k.snapshot()), func(key key) bool { return key.serial == serial })
-	k.set(append(others, key{serial, public, secret}))
+	path := k.path(serial) // where a failed attempt may have left a key that was never posted
+	if err := durable.WriteFile(path, data); err != nil {
+		return nil, err
+	}
+	k.set(append(slices.Clip(k.snapshot()), key{serial, public, secret}))
 	return public, nil
 }
 
 // Erase destroys the keys with a serial number below newest, except those whose public
 // key is in named.
 func (k *Keyring) Erase(newest uint64, named [][]byte) error {
+	return k.keepOnly(func(key key) bool {
+		isNamed := slices.ContainsFunc(named, func(p []byte) bool { return bytes.Equal(p, key.public) })
+		return key.serial >= newest || isNamed && key.secret != nil
+	})
+}
+
+func (k *Keyring) keepOnly(keep func(key) bool) error {
 	var kept []key
 	for _, key := range k.snapshot() {
-		isNamed := slices.ContainsFunc(named, func(p []byte) bool { return bytes.Equal(p, key.public) })
-		if key.serial >= newest || isNamed && key.secret != nil {
+		if keep(key) {
 			kept = append(kept, key)
-		} else if err := shred(k.path(key.serial)); err != nil {
+		} else if err := k.shred(k.path(key.serial)); err != nil {
 			return err
 		}
 	}

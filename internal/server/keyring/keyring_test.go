@@ -11,13 +11,13 @@ import (
 
 func TestKeysLastUntilErased(t *testing.T) {
 	dir := t.TempDir()
-	k := must.Get(Open(dir))
+	k := must.Get(Open(dir, 0))
 	var public [5][]byte
 	for serial := uint64(1); serial <= 4; serial++ {
 		public[serial] = must.Get(k.Public(serial))
 	}
-	os.WriteFile(filepath.Join(dir, "5"+suffix+".new"), make([]byte, 32), 0o600) // left by a crash
-	k = must.Get(Open(dir))
+	os.WriteFile(filepath.Join(dir, "5.v1.key.new"), make([]byte, 32), 0o600) // left by a crash
+	k = must.Get(Open(dir, 0))
 	if !bytes.Equal(must.Get(k.Public(4)), public[4]) {
 		t.Error("a restart changed a key that may have been posted")
 	}
@@ -27,7 +27,7 @@ func TestKeysLastUntilErased(t *testing.T) {
 	if files := must.Get(os.ReadDir(dir)); len(files) != 3 {
 		t.Errorf("files left: %v", files)
 	}
-	for _, k := range []*Keyring{k, must.Get(Open(dir))} {
+	for _, k := range []*Keyring{k, must.Get(Open(dir, 0))} {
 		for serial, key := range public {
 			if have := k.Secret(key) != nil; have != (serial >= 2) {
 				t.Errorf("has key %d: %v", serial, have)

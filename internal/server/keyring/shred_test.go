@@ -11,7 +11,7 @@ import (
 
 // An open file stands for the blocks that deleting it frees.
 func TestTrapErasedKeyStaysOnDisk(t *testing.T) {
-	k, err := Open(t.TempDir())
+	k, err := Open(t.TempDir(), 0)
 	if err == nil {
 		_, err = k.Public(1)
 	}
