@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/ui/web"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
@@ -30,27 +31,48 @@ type Relay struct {
 
 	dial        func(context.Context, wire.Protocol) (net.Conn, error)
 	server      *http.Transport
+	end         func()                          // closes its connections
 	certificate atomic.Pointer[tls.Certificate] // kept until the server will not sign for it
 }
 
 // NewRelay returns a relay that reaches its server with dial.
 func NewRelay(dial func(context.Context, wire.Protocol) (net.Conn, error)) *Relay {
-	r := &Relay{dial: dial}
-	r.server = newTransport(func(ctx context.Context) (net.Conn, error) { return dial(ctx, wire.FrontCallProtocol) })
+	life, end := context.WithCancel(context.Background())
+	r := &Relay{dial: dial, end: end}
+	r.server = newTransport(func(ctx context.Context) (net.Conn, error) {
+		conn, err := dial(ctx, wire.FrontCallProtocol)
+		if err != nil {
+			return nil, err
+		}
+		// The transport closes only idle connections, and each that is left takes one of the front's few places at its server.
+		return watchedConn{conn, context.AfterFunc(life, func() { conn.Close() })}, nil
+	})
 	r.Streams = tunnel.NewSharedStreams(func(ctx context.Context, name string, body io.Reader) bool {
 		return forward(ctx, r.server, name, body)
 	})
 	// With Rewrite, the proxy adds no X-Forwarded-For, and removes any that a balancer has added.
-	r.Site = &httputil.ReverseProxy{Transport: r.server, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(p *httputil.ProxyRequest) {
+	r.Site = &httputil.ReverseProxy{Transport: r.server, ErrorLog: log.New(io.Discard, "", 0), ErrorHandler: unavailable, Rewrite: func(p *httputil.ProxyRequest) {
 		p.Out.URL.Scheme, p.Out.URL.Host, p.Out.Host = "http", siteHost, siteHost
 		p.Out.Body, p.Out.ContentLength = nil, 0 // the site reads none
 	}}
 	return r
 }
 
+func unavailable(w http.ResponseWriter, _ *http.Request, _ error) { web.Unavailable(w) }
+
+type watchedConn struct {
+	net.Conn
+	stopWatching func() bool
+}
+
+func (c watchedConn) Close() error {
+	c.stopWatching()
+	return c.Conn.Close()
+}
+
 // Run takes the bytes that reach other processes for this one's tunnels, until ctx ends.
 func (r *Relay) Run(ctx context.Context) {
-	defer r.server.CloseIdleConnections()
+	defer r.end()
 	for ; ctx.Err() == nil; wait.Sleep(ctx, redialInterval) {
 		if conn, err := r.dial(ctx, wire.FrontBackProtocol); err == nil {
 			io.WriteString(conn, r.Streams.Prefix()) // if that fails, so does the next read

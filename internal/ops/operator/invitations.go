@@ -25,9 +25,11 @@ import (
 // servers, and believes what three of them say.
 
 const (
-	minAgreeing    = federation.Faulty + 1
-	requestTimeout = 25 * time.Second // a server hangs up on a newsroom soon after
-	lastPause      = 2 * time.Second  // before the third and last attempt at a request
+	minAgreeing     = federation.Faulty + 1
+	requestTimeout  = 25 * time.Second              // a server hangs up on a newsroom soon after
+	lastPause       = 2 * time.Second               // before the third and last attempt at a request
+	lastServersWait = 3 * time.Second               // for the last two, once five have answered
+	statesAtOnce    = 25 * wire.MaxInvitationStates // a server gives these well within requestTimeout
 )
 
 var (
@@ -77,6 +79,8 @@ func requestAll[T any](
 func requestAllOnce[T any](
 	ctx context.Context, c *NewsroomClient, exchange func(wire.Conn) (T, error),
 ) (results []T, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var mu sync.Mutex
 	var requests sync.WaitGroup
 	var otherVersions atomic.Int32
@@ -97,7 +101,9 @@ func requestAllOnce[T any](
 			defer mu.Unlock()
 			failures[err]++
 			if err == nil {
-				results = append(results, result)
+				if results = append(results, result); len(results) == federation.Quorum {
+					time.AfterFunc(lastServersWait, cancel)
+				}
 			}
 		})
 	}
@@ -139,6 +145,21 @@ func request[M wire.Message](conn wire.Conn, message wire.Message) (reply M, err
 func (c *NewsroomClient) invitationStates(
 	ctx context.Context, serials ledger.SerialRange,
 ) (*wire.InvitationStates, error) {
+	var all []federation.InvitationState
+	for first := serials.First; ; first += statesAtOnce {
+		part, err := c.askStates(ctx, ledger.SerialRange{First: first, Last: min(serials.Last, first+statesAtOnce-1)})
+		if err != nil {
+			return nil, err
+		}
+		if all = append(all, part.States...); first+statesAtOnce > serials.Last {
+			part.States = all
+			return part, nil
+		}
+	}
+}
+
+// askStates is invitationStates on one connection to each server.
+func (c *NewsroomClient) askStates(ctx context.Context, serials ledger.SerialRange) (*wire.InvitationStates, error) {
 	replies, err := requestAll(ctx, c, func(conn wire.Conn) (*wire.InvitationStates, error) {
 		var all []federation.InvitationState
 		for first := serials.First; ; first += wire.MaxInvitationStates {
@@ -203,13 +224,21 @@ func (c *NewsroomClient) List(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	states, err = c.invitationStates(ctx, ledger.SerialRange{First: 1, Last: max(states.Quota, c.lastPrinted)})
+	all := ledger.SerialRange{First: 1, Last: max(states.Quota, c.lastPrinted)}
+	warnIfLong(out, all)
+	states, err = c.invitationStates(ctx, all)
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(out, "This newsroom has %s.\n",
 		describeQuota(ledger.NewsroomVote{Quota: states.Quota, Suspended: states.Suspended}))
 	return c.print(out, 1, states)
+}
+
+func warnIfLong(out io.Writer, serials ledger.SerialRange) {
+	if count := serials.Last - serials.First + 1; count > statesAtOnce {
+		fmt.Fprintf(out, "Asking the servers about %d invitations, which can take some minutes.\n", count)
+	}
 }
 
 // Cancel withdraws the unused invitations in a range for good, and prints what has become of each.
@@ -219,9 +248,10 @@ func (c *NewsroomClient) Cancel(ctx context.Context, out io.Writer, serials ledg
 	if _, err := requestAll(ctx, c, exchange); err != nil {
 		return err
 	}
+	warnIfLong(out, serials)
 	after, err := c.invitationStates(ctx, serials)
 	if err != nil {
-		return err
+		return fmt.Errorf("those that were unused are cancelled, but they cannot be listed, since %w", err)
 	}
 	err = c.print(out, serials.First, after)
 	if err != nil || serials.First != serials.Last || after.States[0] != federation.InvitationUsed {
@@ -231,18 +261,20 @@ func (c *NewsroomClient) Cancel(ctx context.Context, out io.Writer, serials ledg
 		serials.First)
 }
 
-// print writes a line for each run of invitations in the same state.
+// print writes a line for each run of invitations in the same state and stock.
 func (c *NewsroomClient) print(out io.Writer, first int, f *wire.InvitationStates) error {
 	type run struct {
 		ledger.SerialRange
 		state string
+		stock int // its index, or -1
 	}
 	const inStock = "for a door"
 	var runs []run
 	for i, invitationState := range f.States {
 		serial, state := first+i, invitationState.String()
+		stock := slices.IndexFunc(c.stocks, func(s ledger.SerialRange) bool { return s.First <= serial && serial <= s.Last })
 		switch {
-		case serial <= f.Quota && slices.ContainsFunc(c.stocks, func(s ledger.SerialRange) bool { return s.First <= serial && serial <= s.Last }):
+		case serial <= f.Quota && stock >= 0:
 			state = inStock
 		case invitationState != federation.InvitationUnused:
 		case serial > c.lastPrinted && c.printedErr == nil:
@@ -250,8 +282,8 @@ func (c *NewsroomClient) print(out io.Writer, first int, f *wire.InvitationState
 		case serial > f.Quota:
 			state = "unused, and beyond the quota"
 		}
-		if n := len(runs); n == 0 || runs[n-1].state != state {
-			runs = append(runs, run{ledger.SerialRange{First: serial}, state})
+		if n := len(runs); n == 0 || runs[n-1].state != state || runs[n-1].stock != stock {
+			runs = append(runs, run{ledger.SerialRange{First: serial}, state, stock})
 		}
 		runs[len(runs)-1].Last = serial
 	}

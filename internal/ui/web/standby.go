@@ -23,3 +23,10 @@ func StandbyHandler(file func() []byte) http.Handler {
 		mux.ServeHTTP(w, r)
 	})
 }
+
+// Unavailable answers for a front that cannot reach its server's site.
+func Unavailable(w http.ResponseWriter) {
+	setSecurityHeaders(w.Header())
+	w.Header().Set("Cache-Control", cacheNever)
+	http.Error(w, "This server cannot answer just now: wait, or try another.", http.StatusServiceUnavailable)
+}
