@@ -69,7 +69,11 @@ func (d *Dir) read(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return os.ReadFile(path)
+	data, state, err := durable.Read(path)
+	if state == durable.Absent {
+		return nil, durable.NotExist(path)
+	}
+	return data, err
 }
 
 // locate returns where a file is kept. It follows a symbolic link, or a write would leave the old

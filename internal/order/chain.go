@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
@@ -164,7 +164,7 @@ func (c *chain) load() error {
 		return fmt.Errorf("cannot read the log in %s; check the folder, "+
 			"or move it away to fetch the log from the other servers: %w", c.cfg.Dir, err)
 	}
-	if _, err := os.Stat(walPath(c.cfg.Dir)); err != nil && c.state.LastBlockHeight > 0 {
+	if _, found, _ := durable.Stat(walPath(c.cfg.Dir)); found != durable.Present && c.state.LastBlockHeight > 0 {
 		c.progress.lost.Store(true)
 	}
 	if err := c.progress.load(c.state.LastBlockHeight, from == nil); err != nil {

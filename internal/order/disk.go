@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -154,7 +153,7 @@ func (d *disk) finishDraft() error {
 // prune deletes old and corrupt segments, and what a crash left of a new one. A file that cannot be
 // deleted now is tried again at the next snapshot.
 func (d *disk) prune() {
-	files, _ := os.ReadDir(d.dir)
+	files, _, _ := durable.List(d.dir) // without a list, nothing is deleted
 	for _, f := range files {
 		path := filepath.Join(d.dir, f.Name())
 		kept := slices.ContainsFunc(d.snapshots(), func(o snapshotInfo) bool { return d.path(o.height) == path })
@@ -169,8 +168,8 @@ func (d *disk) prune() {
 func (d *disk) load(
 	restore func(body, commit []byte) error, replay func(record []byte) bool, reportCorruption func(what string),
 ) error {
-	files, err := os.ReadDir(d.dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	files, _, err := durable.List(d.dir)
+	if err != nil {
 		return err
 	}
 	var snapshots []storedSnapshot

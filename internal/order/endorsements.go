@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -109,7 +108,7 @@ func (k *keptEndorsements) set(es endorsements) {
 }
 
 func (k *keptEndorsements) load(cfg *Config) {
-	b, _ := os.ReadFile(filepath.Join(cfg.Dir, endorsementsFile)) // what is missing is collected again
+	b, _, _ := durable.Read(filepath.Join(cfg.Dir, endorsementsFile)) // what is missing is collected again
 	k.set(cfg.readEndorsements(b))
 }
 

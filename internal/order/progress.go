@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -71,12 +70,11 @@ func (p *progress) reached() int64 { return p.newest().height }
 
 // load works out whether votes are lost. The folder reaches the given height.
 func (p *progress) load(height int64, empty bool) error {
-	b, err := os.ReadFile(p.cfg.Mark)
-	absent := errors.Is(err, fs.ErrNotExist)
-	if err != nil && !absent && !durable.Lost(err) { // writing it again would forget how far the server has got
+	b, state, err := durable.Read(p.cfg.Mark)
+	if err != nil && !durable.Lost(err) { // writing it again would forget how far the server has got
 		return err
 	}
-	markDamaged := !p.parseMark(b) && !absent
+	markDamaged := !p.parseMark(b) && state != durable.Absent
 	if markDamaged {
 		p.cfg.Logger.Warn("the mark of this server's progress is damaged, and will be written again: check the disk",
 			"where", p.cfg.Mark)
@@ -173,8 +171,8 @@ func (p *progress) writeMark(m mark) error {
 
 // HasLostVotes reports whether the log in dir may still lack votes that its server has cast.
 func HasLostVotes(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, lostFile))
-	return !errors.Is(err, fs.ErrNotExist)
+	_, state, _ := durable.Stat(filepath.Join(dir, lostFile))
+	return state != durable.Absent
 }
 
 // ErrNoLog is returned for a folder that has no intact snapshot.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -60,8 +59,8 @@ var noHash = make([]byte, trailHash)
 
 // trailFrom returns the start of the hash of up to n blocks, from height down. It stops at block 1.
 func (c *chain) trailFrom(height, n int64) (hashes []byte) {
-	f, err := os.Open(filepath.Join(c.cfg.Dir, trailFile))
-	if err != nil {
+	f, state, _ := durable.Open(filepath.Join(c.cfg.Dir, trailFile), os.O_RDONLY)
+	if state != durable.Present {
 		return nil
 	}
 	defer f.Close()
@@ -189,8 +188,8 @@ func Erase(dir string) error {
 		return durable.Remove(dir)
 	}
 	// The note of lost votes goes last. Without it, what a failure leaves would pass for a log with all its votes.
-	files, err := os.ReadDir(dir)
-	if errors.Is(err, fs.ErrNotExist) {
+	files, state, err := durable.List(dir)
+	if state == durable.Absent {
 		return nil
 	}
 	for _, f := range files {

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"math"
 	"os"
@@ -157,8 +156,8 @@ func (w *wal) append(records []byte) error {
 }
 
 func (w *wal) changedUnderUs(path string) bool {
-	info, err := os.Stat(path)
-	return err != nil || info.Size() != w.size
+	info, state, _ := durable.Stat(path)
+	return state != durable.Present || info.Size() != w.size
 }
 
 // write writes the files side by side, and then marks their last step.
@@ -364,8 +363,8 @@ func (c *chain) verifiedVote(pb *cmtproto.Vote) *types.Vote {
 // readWAL passes to f the records of a file, up to the first that is not intact. It reports
 // whether it met more than the torn end of an append. A bad sector counts as corruption.
 func readWAL(path string, f func(*cmtcons.WALMessage)) (corrupt bool, err error) {
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	file, state, err := durable.Open(path, os.O_RDONLY)
+	if state == durable.Absent {
 		return false, nil
 	} else if err != nil {
 		return false, err

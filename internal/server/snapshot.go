@@ -42,7 +42,7 @@ func (e *eraSnapshots) save(ctx context.Context, era int, snapshot []byte) error
 
 // load returns this era's first ledger from the disk, or nil if there is no valid snapshot.
 func (e *eraSnapshots) load() *ledger.Ledger {
-	saved, _ := os.ReadFile(e.data.EraSnapshotPath(e.fed.Era())) // unreadable is as good as absent
+	saved, _, _ := durable.Read(e.data.EraSnapshotPath(e.fed.Era())) // a peer has the same bytes
 	return e.firstLedger(saved)
 }
 
@@ -112,8 +112,8 @@ func (e *eraSnapshots) download(ctx context.Context, from int, budget *rate.Limi
 
 // send sends a peer this era's snapshot, in chunks.
 func (e *eraSnapshots) send(conn wire.Conn) error {
-	file, err := os.Open(e.data.EraSnapshotPath(e.fed.Era()))
-	if err != nil {
+	file, state, _ := durable.Open(e.data.EraSnapshotPath(e.fed.Era()), os.O_RDONLY)
+	if state != durable.Present {
 		return nil // the founding era has none
 	}
 	defer file.Close()

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -117,8 +116,8 @@ func (s segment) isOf(era *federation.Federation) bool {
 // readLog returns the old program's intact segments, and whether there are intact ones of another format too.
 // Damaged ones are left to the log, which reports them.
 func readLog(data string) (old []segment, hasNew bool, err error) {
-	files, err := os.ReadDir(filepath.Join(data, logDir))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	files, _, err := durable.List(filepath.Join(data, logDir))
+	if err != nil {
 		return nil, false, err
 	}
 	for _, f := range files {

@@ -24,3 +24,4 @@ A start waits for the operator to mend the cause. A bad sector still counts as d
 ## Test
 
 `TestAFileApartThatCannotBeOpenedIsNotReplaced`, `TestAFolderThatCannotSayWhoseItIsOrOfWhichEraIsLeftAlone` and `TestAnImitationDoesNotEndTheSearchThatSparesSoundRounds`.
+`TestStoredDataIsReadOnlyThroughDurable` keeps other reads out of the packages that store data.

@@ -118,9 +118,9 @@ func Run(ctx context.Context, o Options) error {
 // nothing from a folder that it did not mark: that folder could be a real client's.
 func prepareDir(dir string) (unlock func(), err error) {
 	contents := []string{addressFile, federationFile, clientDir, serversDir}
-	exists := func(name string) bool { _, err := os.Lstat(filepath.Join(dir, name)); return err == nil }
+	stateOf := func(name string) durable.State { _, state, _ := durable.Lstat(filepath.Join(dir, name)); return state }
 	for _, name := range contents {
-		if exists(name) && !exists(markerFile) {
+		if stateOf(name) != durable.Absent && stateOf(markerFile) != durable.Present {
 			return nil, fmt.Errorf("%s was not made by the demo, which would replace it: choose another folder with --dir",
 				filepath.Join(dir, name))
 		}

@@ -252,7 +252,9 @@ func CheckNoOtherFederation(home string, f *federation.Federation) error {
 }
 
 func replaceable(path string, f *federation.Federation) error {
-	if _, err := os.Lstat(path); err == nil {
+	if _, state, err := durable.Lstat(path); err != nil {
+		return fmt.Errorf("cannot write %s (%w): check the disk and its permissions", path, err)
+	} else if state == durable.Present {
 		if old, err := federation.Load(path); err != nil || old.ID() != f.ID() {
 			return fmt.Errorf("%s exists and is not this federation's: move it aside if you mean to replace it", path)
 		}

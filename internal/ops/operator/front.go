@@ -16,6 +16,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 )
 
@@ -83,7 +84,7 @@ func changeFronts(home string, change func(homedir.Contents, homedir.Fronts) err
 	if err != nil {
 		return err
 	}
-	if info, err := os.Stat(c.Path(homedir.KeyFile)); err != nil || !ownedByUser(info) { // the server could not read the list
+	if info, state, _ := durable.Stat(c.Path(homedir.KeyFile)); state != durable.Present || !ownedByUser(info) { // the server could not read the list
 		return fmt.Errorf("%s belongs to another user: run this as the one who runs the server, with sudo -u", home)
 	}
 	path := c.Path(homedir.FrontsFile)

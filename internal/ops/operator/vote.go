@@ -3,13 +3,13 @@ package operator
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
 // VoteOnNewsroom casts the vote of the server that runs from home, for a change to the
@@ -42,7 +42,7 @@ func VoteOnNewsroom(ctx context.Context, home, newsroom string, change func(*led
 func draftNewsroomVote(known []health.Newsroom, nameOrPath string) (ledger.NewsroomVote, error) {
 	found := slices.DeleteFunc(slices.Clone(known),
 		func(n health.Newsroom) bool { return n.Name != nameOrPath && KeyText(n.Key) != nameOrPath })
-	if _, err := os.Stat(nameOrPath); len(found) == 0 && err == nil {
+	if _, state, _ := durable.Stat(nameOrPath); len(found) == 0 && state == durable.Present {
 		card, err := homedir.ReadFile(nameOrPath, federation.ParseNewsroom,
 			"give the card.toml that `lanternwall newsroom init` made")
 		if err != nil {

@@ -16,7 +16,7 @@ import (
 func leaveLog(path string, fed *federation.Federation) error {
 	era, err := eraOfLog(path, fed)
 	follows := func(later *federation.Federation) bool {
-		snapshot, _, _ := durable.Read(filepath.Join(path, eraSnapshotFile(later.Era())))
+		snapshot, _, _ := durable.Read(filepath.Join(path, eraSnapshotFile(later.Era()))) // without it, the log is kept
 		return sha256.Sum256(snapshot) == later.LastSuccession().SnapshotHash
 	}
 	if errors.Is(err, order.ErrNoLog) || era >= 0 && slices.ContainsFunc(fed.Eras()[era+1:], follows) {

@@ -19,7 +19,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -81,7 +80,7 @@ type Site struct {
 // Open starts from the certificate in dir, if there is one for that name.
 func Open(dir string, settings Settings, logger *slog.Logger) *Site {
 	s := &Site{settings: settings, dir: dir, logger: logger}
-	saved, _ := os.ReadFile(filepath.Join(dir, certificateFile)) // unreadable is as good as absent
+	saved, _, _ := durable.Read(filepath.Join(dir, certificateFile)) // the authority gives another
 	if c, err := s.parse(saved); err == nil {
 		s.certificate.Store(c)
 	}
@@ -333,7 +332,7 @@ func (s *Site) authorize(ctx context.Context, client *acme.Client, url string) e
 
 // accountKey returns the saved key, or a new one. An account is worth nothing by itself.
 func (s *Site) accountKey() *ecdsa.PrivateKey {
-	saved, _ := os.ReadFile(filepath.Join(s.dir, accountFile))
+	saved, _, _ := durable.Read(filepath.Join(s.dir, accountFile)) // a new one does as well
 	if block, _ := pem.Decode(saved); block != nil {
 		if key, err := x509.ParseECPrivateKey(block.Bytes); err == nil {
 			return key

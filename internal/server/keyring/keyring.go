@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -47,7 +46,7 @@ func Open(dir string, era int) (*Keyring, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	files, err := os.ReadDir(dir)
+	files, _, err := durable.List(dir)
 	if err != nil {
 		return nil, err
 	}

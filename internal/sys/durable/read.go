@@ -55,6 +55,9 @@ func Open(path string, flag int) (*os.File, State, error) {
 	return look(path, func(path string) (*os.File, error) { return os.OpenFile(path, flag, 0o600) })
 }
 
+// NotExist returns the error for a caller that must report [Absent] as one. No other state's error is [fs.ErrNotExist].
+func NotExist(path string) error { return &fs.PathError{Op: "open", Path: path, Err: fs.ErrNotExist} }
+
 func look[T any](path string, at func(string) (T, error)) (T, State, error) {
 	var none T
 	found, err := at(path)

@@ -1,11 +1,14 @@
 package spool
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
 	"os"
+
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
 // HeaderSize is what a record takes on disk besides its own bytes. The header is
@@ -91,9 +94,9 @@ type Reader struct {
 
 // NewReader opens a file of records. The caller must close it.
 func NewReader(path string) (*Reader, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
+	f, state, err := durable.Open(path, os.O_RDONLY)
+	if state != durable.Present {
+		return nil, cmp.Or(err, durable.NotExist(path))
 	}
 	info, err := f.Stat()
 	if err != nil {
