@@ -201,6 +201,14 @@ func TestAnExtensionPausesAndLocks(t *testing.T) {
 		d.press("#resume")
 		d.sees("over a pause")
 
+		// A page that fails stops the client. Neither that nor a lock drops a choice.
+		d.await(`Object.assign($("#least"), { value: 1000 }).dispatchEvent(new Event("change"))`)
+		d.await(failOnce)
+		d.sees("could not go on")
+		d.await(noWorker)
+		d.press("#again")
+		d.sees("over a pause")
+
 		const passphrase = "open, open sesame"
 		d.press("#keeping summary")
 		d.write("#new-passphrase", passphrase)
@@ -212,6 +220,7 @@ func TestAnExtensionPausesAndLocks(t *testing.T) {
 		d.press("#unlock button")
 		d.await(chromium.Connected)
 		d.awaitMark("")
+		d.await(`$("#least").value === "1000"`)
 
 		// The policy keeps the page from any other address, and from any other code.
 		asked := door.asked.Load()

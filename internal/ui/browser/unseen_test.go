@@ -20,6 +20,9 @@ import (
 // A worker holds the lock for as long as it lives.
 const noWorker = `navigator.locks.query().then(({ held, pending }) => held.length + pending.length === 0)`
 
+// failOnce makes the page throw when it next draws its posts.
+const failOnce = `((real) => (showPosts = () => { showPosts = real; throw new Error("broken"); }))(showPosts), true`
+
 // The period is so long that no post leaves. The cases take turns, to spare the machine.
 func TestAClientRunsOnlyBehindItsPage(t *testing.T) {
 	slowtest.Mark(t)
@@ -84,9 +87,11 @@ func (p phone) hasThePostAndTheChoice() {
 
 func aPageThatFails(t *testing.T, r *testFederation) {
 	p := withAPostAndAChoice(t, r)
-	p.await(`showPosts = () => { throw new Error("broken"); }, true`)
+	p.await(failOnce)
 	p.sees("could not go on")
 	p.await(noWorker)
+	p.press("#again")
+	p.hasThePostAndTheChoice()
 }
 
 func aLockBesideAPost(t *testing.T, r *testFederation) {
