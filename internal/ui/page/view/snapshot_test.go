@@ -26,6 +26,7 @@ func offline(t *testing.T, before func()) (v *View, stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan error, 1)
 	go func() { stopped <- v.client.Run(ctx) }()
+	synctest.Wait() // for its first save
 	return v, func() { cancel(); must.Get(0, <-stopped) }
 }
 
