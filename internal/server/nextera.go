@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -48,7 +50,9 @@ func (h *handover) compareWithEra(ctx context.Context, next *federation.Federati
 		defer snapshots.links.CloseIdle()
 		first, snapshot = snapshots.fetchFromAny(ctx)
 	}
-	if h.compareHeads(ctx, next); ctx.Err() != nil {
+	for !h.compareHeads(ctx, next) && first != nil && wait.Sleep(ctx, eraPollInterval) { // no site can hold up a retirement
+	}
+	if ctx.Err() != nil {
 		return
 	}
 	continues := true
@@ -63,8 +67,9 @@ func (h *handover) compareWithEra(ctx context.Context, next *federation.Federati
 }
 
 // compareHeads compares our newest round with that round at each server of a later era that answers in time.
-func (h *handover) compareHeads(ctx context.Context, next *federation.Federation) {
-	ctx, cancel := context.WithTimeout(ctx, warnTimeout)
+// It reports whether any did.
+func (h *handover) compareHeads(ctx context.Context, next *federation.Federation) bool {
+	ctx, cancel := context.WithTimeout(ctx, eraPollTimeout)
 	defer cancel()
 	ours := h.history.newest()
 	ask := func(n int) (*wire.Head, error) { // as any reader can
@@ -79,12 +84,18 @@ func (h *handover) compareHeads(ctx context.Context, next *federation.Federation
 		ask = func(n int) (*wire.Head, error) { return callOnce[*wire.Head](ctx, links, n, ours, 0) }
 	}
 	var asking sync.WaitGroup
+	var answered atomic.Bool
 	for _, n := range h.history.links.Others() {
 		asking.Go(func() {
-			if theirs, err := ask(n); err == nil && theirs.Round == ours.Round {
+			theirs, err := ask(n)
+			if err != nil {
+				return
+			}
+			if answered.Store(true); theirs.Round == ours.Round {
 				h.history.hear(theirs)
 			}
 		})
 	}
 	asking.Wait()
+	return answered.Load()
 }

@@ -19,7 +19,7 @@ Reading found two more ways to miss a fork, and a test showed each. A round that
 
 ## Cost
 
-A server that missed the end of its era keeps that era's sealing keys until a peer gives it the next snapshot, and up to three seconds more. One that was replaced while away keeps its last log, which has no secret but shows who took part.
+A server that missed the end of its era keeps that era's sealing keys until a peer gives it the next snapshot, and up to ten seconds more. One that was replaced while away keeps its last log, which has no secret but shows who took part.
 A peer whose newest round is damaged here gets no blocks from this server until that round is mended.
 
 ## Test
