@@ -15,28 +15,30 @@ import (
 
 // Six servers withhold a post, and the seventh has moved. One of the six never sends its federation file.
 func TestOneReadFindsATextAtAServerThatHasMoved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		old := federationtest.New(federationtest.Options{})
-		now, log := old.Moved(7, federationtest.Addresses{URL: "http://new.example"}), recordtest.New(old)
-		round := log.Publish("the last copy")
-		r := bulletin.NewReader(old.Federation)
-		r.Transport = transport(func(r *http.Request) (*http.Response, error) {
-			switch url, isFile := "http://"+r.URL.Host, r.URL.Path == "/federation.toml"; {
-			case url == old.Server(7).URL:
-				return down(nil, r)
-			case isFile && url == old.Server(1).URL:
-				return behaviours["silent"](nil, r)
-			case isFile:
-				return respond(http.StatusOK, bytes.NewReader(now.Marshal()))
-			case url == now.Server(7).URL:
-				return send(round)
+	for _, oldAddress := range []string{"down", "silent"} {
+		synctest.Test(t, func(t *testing.T) {
+			old := federationtest.New(federationtest.Options{})
+			now, log := old.Moved(7, federationtest.Addresses{URL: "http://new.example"}), recordtest.New(old)
+			round := log.Publish("the last copy")
+			r := bulletin.NewReader(old.Federation)
+			r.Transport = transport(func(r *http.Request) (*http.Response, error) {
+				switch url, isFile := "http://"+r.URL.Host, r.URL.Path == "/federation.toml"; {
+				case url == old.Server(7).URL:
+					return behaviours[oldAddress](nil, r)
+				case isFile && url == old.Server(1).URL:
+					return behaviours["silent"](nil, r)
+				case isFile:
+					return respond(http.StatusOK, bytes.NewReader(now.Marshal()))
+				case url == now.Server(7).URL:
+					return send(round)
+				}
+				return send(log.Without(round, "a court order", 1))
+			})
+			if got, err := r.Round(t.Context(), 0); err != nil || !got.Complete() {
+				t.Errorf("with the old address %s, the round lacks its text: %v", oldAddress, err)
 			}
-			return send(log.Without(round, "a court order", 1))
 		})
-		if got, err := r.Round(t.Context(), 0); err != nil || !got.Complete() {
-			t.Errorf("the round lacks its text: %v", err)
-		}
-	})
+	}
 }
 
 func TestTwoServersCannotMakeAFederationFileLookWrong(t *testing.T) {

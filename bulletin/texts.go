@@ -77,11 +77,24 @@ func (r *Reader) fillTexts(ctx context.Context, first result, wait bool) (*recor
 
 // queryWherever sends the result of a query, and follows a source that has moved. It may have the last copy of a text.
 func (r *Reader) queryWherever(ctx context.Context, source int, req request, results chan<- result) {
-	url := r.url(source)
-	a := r.query(ctx, source, req)
-	if a.err != nil && r.mayLookFor(source) {
+	url, first := r.url(source), make(chan result, 1)
+	atOld, leave := context.WithCancel(ctx)
+	defer leave()
+	go func() { first <- r.query(atOld, source, req) }()
+	lost := true
+	select {
+	case a := <-first:
+		lost = a.err != nil
+		first <- a
+	case <-time.After(lastServersTimeout / 5): // an address that was left may be silent
+	}
+	if lost && r.mayLookFor(source) {
 		r.lookFor(ctx, source, url)
 	}
+	if r.url(source) != url {
+		leave()
+	}
+	a := <-first
 	if a.err != nil && r.url(source) != url {
 		a = r.query(ctx, source, req)
 	}

@@ -83,6 +83,7 @@ type Archive struct {
 	newest   *record.Round
 	recent   [cachedRounds][]byte // round n is at n%cachedRounds, if appended since Open
 	gaps     map[uint64]roundGaps
+	unerased error           // see [Archive.Unerased]
 	damaged  map[uint64]bool // rounds that a read has failed on, and that are not mended
 	outdated map[uint64]bool // damaged rounds that the list has not been applied to, should they become readable
 	mended   int

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -25,23 +26,29 @@ func (a *Archive) eraseOriginal(n uint64) error {
 	return cmp.Or(a.zero(own.offset, own.end), a.rounds.Truncate(a.roundsEnd), durable.Sync(a.rounds), a.InPlace())
 }
 
+// ErrShared is returned by [Archive.Withhold] if its list is in force, but for the overwriting.
+var ErrShared = errors.New("has a hard link elsewhere, and that copy would lose the whole round: " +
+	"copy it with `cp -a` if you need it, and then delete the link")
+
 // CheckUnshared fails if erasing a round from the archive in dir would erase it from a copy too.
 func CheckUnshared(dir string) error {
 	path := filepath.Join(dir, roundsFile)
 	shared, err := durable.Shared(path)
 	if shared {
-		return fmt.Errorf("%s has a hard link elsewhere, and that copy would lose the whole round: "+
-			"copy it with `cp -a` if you need it, and then delete the link", path)
+		return fmt.Errorf("%s %w", path, ErrShared)
 	}
 	return err
 }
 
-// zero overwrites a part of "rounds".
+// zero overwrites a part of "rounds", unless that file is shared. It then notes why it has not.
 func (a *Archive) zero(from, to int64) (writeErr error) {
 	shared := CheckUnshared(a.dir)
 	for at, piece := range blocks(from, to) {
 		if _, readErr := a.rounds.ReadAt(piece, at); readErr != nil || !allZero(piece) {
-			if shared != nil {
+			if errors.Is(shared, ErrShared) {
+				a.setUnerased(shared)
+				return nil
+			} else if shared != nil {
 				return shared
 			}
 			clear(piece)
@@ -114,4 +121,17 @@ func (a *Archive) originalErased(n uint64) (bool, error) {
 		}
 	}
 	return err == nil, err
+}
+
+// Unerased returns why withheld texts that are not served are still on the disk, or nil.
+func (a *Archive) Unerased() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.unerased
+}
+
+func (a *Archive) setUnerased(why error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.unerased = why
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"path/filepath"
@@ -153,6 +154,9 @@ func (a *Archive) Withhold(list Withheld) (err error) {
 	a.appendMu.Lock()
 	defer a.appendMu.Unlock()
 	a.withheld = list
+	if CheckUnshared(a.dir) == nil {
+		a.setUnerased(nil)
+	}
 	a.mu.Lock()
 	rounds := slices.Collect(maps.Keys(a.gaps))
 	a.mu.Unlock()
@@ -173,7 +177,7 @@ func (a *Archive) Withhold(list Withheld) (err error) {
 			err = errors.Join(err, a.withholdDamaged(n, durable.Lost(failed)))
 		}
 	}
-	return err
+	return cmp.Or(err, a.Unerased())
 }
 
 // Withheld returns the list that was last given to Withhold.

@@ -65,11 +65,11 @@ func (k *Keeper) load() error {
 // erase applies the list that is in force, unless that has been done.
 func (k *Keeper) erase() error {
 	withheld := k.own.merged(k.logged).Withheld()
-	if k.applied != nil && maps.Equal(withheld, k.applied) {
+	if k.applied != nil && maps.Equal(withheld, k.applied) && k.archive.Unerased() == nil {
 		return nil
 	}
 	k.applied = nil
-	if err := k.archive.Withhold(withheld); err != nil {
+	if err := k.archive.Withhold(withheld); err != nil && !errors.Is(err, archive.ErrShared) {
 		return fmt.Errorf("cannot erase the posts in %s (%w): make room on the disk, or repair it", k.path, err)
 	}
 	k.applied = withheld
@@ -95,7 +95,7 @@ func (k *Keeper) Confirmed() bool { return k.confirmed.Load() }
 func (k *Keeper) refresh() (archive.Withheld, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	err := errors.Join(k.load(), k.erase())
+	err := errors.Join(k.load(), k.erase(), k.archive.Unerased())
 	return k.applied, err
 }
 

@@ -11,3 +11,5 @@ Found by a model that wrote none of the code.
 **Cost.** After a crash in the middle of `init`, its files must be removed by hand.
 
 **Test.** `TestInitReplacesNoFile`, `TestAMirrorReplacesNoFederationFileThatItDidNotMake`.
+
+**What the first fix missed.** A second tester had `newsroom page` replace a site's `index.html`, and a mirror take any folder called `archive` for its own. Both are refused. `TestThePageReplacesOnlyItsOwnFiles` has the first.

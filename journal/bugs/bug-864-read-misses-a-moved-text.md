@@ -11,3 +11,5 @@ Found by a model that wrote none of the code, by reading.
 **Cost.** Up to seven more requests in 45 s for each failing server, and up to 5 s beside a liar, only for rounds that lack a text.
 
 **Test.** `TestOneReadFindsATextAtAServerThatHasMoved`.
+
+**What the first fix missed.** It looked only once the request had failed, and a second tester left the old address silent. The reader also looks after 2 s without a reply.

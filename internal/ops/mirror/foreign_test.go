@@ -16,6 +16,7 @@ func TestAMirrorReplacesNoFederationFileThatItDidNotMake(t *testing.T) {
 	for _, theirs := range [][]byte{federationtest.New(federationtest.Options{MinCrowd: 77}).Marshal(), []byte("my notes")} {
 		dir := t.TempDir()
 		path := filepath.Join(dir, "federation.toml")
+		must.Get(0, os.Mkdir(filepath.Join(dir, "archive"), 0o700)) // which is not a mirror's
 		must.Get(0, os.WriteFile(path, theirs, 0o600))
 		if m, err := mirror.Open(dir, fed); err == nil {
 			m.Close()

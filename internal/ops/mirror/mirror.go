@@ -97,7 +97,7 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 // federation, or lies beside an archive. That archive then says whose the folder is.
 func checkOwnFile(file string, same bool) error {
 	_, state, err := durable.Lstat(file)
-	if _, beside, _ := durable.Stat(filepath.Join(filepath.Dir(file), "archive")); state == durable.Present && !same && beside != durable.Present {
+	if _, beside, _ := durable.Stat(filepath.Join(filepath.Dir(file), "archive", "rounds")); state == durable.Present && !same && beside != durable.Present {
 		return fmt.Errorf("%s is of another federation, or unreadable, and a mirror would replace it: choose an empty folder", file)
 	}
 	return err

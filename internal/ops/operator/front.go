@@ -69,7 +69,7 @@ func RemoveFront(ctx context.Context, home, name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	status, err := statusOfHome(ctx, home) // the server reads its list first
+	status, err := StatusOf(ctx, home) // the server reads its list first
 	if err != nil {
 		return fmt.Sprintf("Removed %s. The server is not serving, and will refuse it.", name), nil
 	} else if slices.ContainsFunc(status.Fronts, func(f health.Front) bool { return f.Name == name }) {
@@ -112,14 +112,6 @@ func loadServerHome(home string) (homedir.Contents, error) {
 	return homedir.Load(home)
 }
 
-func statusOfHome(ctx context.Context, home string) (*health.Status, error) {
-	private, err := PrivatePortOf(home)
-	if err != nil {
-		return nil, err
-	}
-	return private.Status(ctx)
-}
-
 // ListFronts prints the fronts of a server, which may be stopped.
 func ListFronts(ctx context.Context, home string, out io.Writer) error {
 	c, err := loadServerHome(home)
@@ -131,7 +123,7 @@ func ListFronts(ctx context.Context, home string, out io.Writer) error {
 		return err
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	if status, err := statusOfHome(ctx, home); len(list) == 0 {
+	if status, err := StatusOf(ctx, home); len(list) == 0 {
 		fmt.Fprintln(w, "This server has no fronts, and holds its clients itself.")
 	} else if err != nil {
 		fmt.Fprintln(w, "The server is not serving, so no front is linked.")

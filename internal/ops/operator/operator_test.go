@@ -51,6 +51,7 @@ func TestAdvice(t *testing.T) {
 		{"but this server listens at :7500", 1, func(s *health.Status) { s.ListensAt, s.Announces = ":7500", "a.example:7401" }},
 		{"All is well", 0, func(s *health.Status) { s.ListensAt, s.Announces, s.Connections = ":7500", "a.example:7401", 1 }},
 		{"All is well", 0, func(s *health.Status) { s.ListensAt, s.Announces = "[::]:7401", "a.example:7401" }},
+		{"still on this disk", 1, func(s *health.Status) { s.WithheldUnerased = "why" }},
 		{"Round 9 was aborted because too few", 1, func(s *health.Status) { s.CrowdTooSmall = true }},
 		{"All is well", 0, func(s *health.Status) { s.Enrolled = 100_000 }},
 		{"All is well", 0, func(s *health.Status) { s.Enrolled, s.MaxEnrolled = 499_999, 500_000 }},

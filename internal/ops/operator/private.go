@@ -85,7 +85,7 @@ func StatusOf(ctx context.Context, home string) (*health.Status, error) {
 	}
 	status, err := p.Status(ctx)
 	if err == nil && status.Home != "" && status.Home != id {
-		return nil, fmt.Errorf("the server on %s runs from another folder than %s: stop it and start this one, or ask it with --address", p, home)
+		return nil, fmt.Errorf("the server on %s runs from another folder than %s: stop it and start this one, or see its status with --address", p, home)
 	}
 	return status, err
 }

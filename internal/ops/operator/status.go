@@ -59,6 +59,9 @@ func Assess(s *health.Status) Report {
 		r.advise("HTTPS has no new certificate, because %s. The server tries again by itself, or at once if you restart it.",
 			sanitize.Text(s.HTTPSProblem))
 	}
+	if s.WithheldUnerased != "" {
+		r.advise("Texts that are not served are still on this disk, since %s.", sanitize.Text(s.WithheldUnerased))
+	}
 	if s.WithheldProblem != "" {
 		r.advise("This server keeps its last list of withheld posts, but would not start again: %s.", sanitize.Text(s.WithheldProblem))
 	}

@@ -36,7 +36,7 @@ func findServer(ctx context.Context, home string) (v voter, err error) {
 	if v.private, err = PrivatePortOf(home); err != nil {
 		return v, err
 	}
-	v.status, err = v.private.Status(ctx)
+	v.status, err = StatusOf(ctx, home)
 	return v, err
 }
 

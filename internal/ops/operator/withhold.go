@@ -61,8 +61,10 @@ func lockArchiveHome(home string) (h archiveHome, unlock func(), err error) {
 		return h, nil, fmt.Errorf("%s belongs to another user: run this as the one who runs the server or mirror, with sudo -u",
 			home)
 	}
-	if err := upgrade.CheckDone(h.data); err != nil {
-		return h, nil, err
+	if isServer := h.data != h.home; isServer {
+		if err := upgrade.CheckDone(h.data); err != nil {
+			return h, nil, err
+		}
 	}
 	unlock, err = withhold.Lock(h.archivePath())
 	for deadline := time.Now().Add(lockTimeout); errors.Is(err, durable.ErrLocked) && time.Now().Before(deadline); {
@@ -144,10 +146,8 @@ func (h archiveHome) safety(ctx context.Context) string {
 // awaitPublished keeps a running server from withholding a round that its peers may still
 // need whole from it. It does not wait for a stopped server, which the peers can do without.
 func (h archiveHome) awaitPublished(ctx context.Context, round uint64) error {
-	private, err := PrivatePortOf(h.home)
-	for deadline := time.Now().Add(publishTimeout); err == nil; wait.Sleep(ctx, 100*time.Millisecond) {
-		var status *health.Status
-		if status, err = private.Status(ctx); err != nil || round < status.FirstUnreplicated {
+	for deadline := time.Now().Add(publishTimeout); ; wait.Sleep(ctx, 100*time.Millisecond) {
+		if status, err := StatusOf(ctx, h.home); err != nil || round < status.FirstUnreplicated {
 			break
 		}
 		if time.Now().After(deadline) {

@@ -76,8 +76,9 @@ type Status struct {
 	ListensAt string `json:"listens_at,omitempty"` // for clients
 	Announces string `json:"announces,omitempty"`  // the address that clients are told
 
-	HTTPSProblem    string `json:"https_problem,omitempty"`    // why the last attempt to get a certificate failed
-	WithheldProblem string `json:"withheld_problem,omitempty"` // why the list of withheld posts cannot be read
+	HTTPSProblem     string `json:"https_problem,omitempty"`     // why the last attempt to get a certificate failed
+	WithheldProblem  string `json:"withheld_problem,omitempty"`  // why the list of withheld posts cannot be read
+	WithheldUnerased string `json:"withheld_unerased,omitempty"` // why withheld texts are still on the disk
 
 	Era            int            `json:"era"` // how many times the federation has changed
 	EraFirstRound  uint64         `json:"era_first_round"`

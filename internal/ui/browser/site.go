@@ -166,6 +166,13 @@ func (s *Site) Write(dir string) error {
 	program := Program{Wasm: s.Files[wasmFile], Brotli: s.brotli}
 	program.Compress()
 	files[wasmFile+".br"], files[NginxFile] = program.Brotli, s.nginx()
+	if _, manifest, _ := durable.Lstat(filepath.Join(dir, path.Dir(ManifestFile))); manifest != durable.Present { // which is made first
+		for name := range files {
+			if _, state, _ := durable.Lstat(filepath.Join(dir, name)); state == durable.Present {
+				return fmt.Errorf("%s is another site's, and would be replaced: give --out a folder of its own", filepath.Join(dir, name))
+			}
+		}
+	}
 	for _, folder := range []string{".", path.Dir(path.Dir(ManifestFile)), path.Dir(ManifestFile)} {
 		if err := makePublicDir(filepath.Join(dir, folder)); err != nil {
 			return err
