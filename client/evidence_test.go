@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 var onlyTheWait = client.Guards{Crowd: client.AnyCrowd}
@@ -108,6 +109,24 @@ func TestALongerPeriodExcusesNoMissedRound(t *testing.T) {
 		w.run()
 		w.until(30, 0.05)
 		w.wantPublished("old")
+		w.wantKept(client.Missed)
+	})
+}
+
+// A client that skipped these rounds would count them, whatever became of them.
+func TestLookingBackExcusesNoAbortedRound(t *testing.T) {
+	t.Parallel()
+	factored.simulate(t, period, 1, func(w *testFederation) {
+		w.abort(10, record.Stalled)
+		w.until(3, 0.05)
+		w.cutOff.Store(true)
+		w.run()
+		w.post("old")
+		w.stop()
+		w.cutOff.Store(false)
+		w.until(23, 0.05)
+		w.run()
+		w.until(26, 0.05)
 		w.wantKept(client.Missed)
 	})
 }

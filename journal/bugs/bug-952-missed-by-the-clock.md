@@ -17,6 +17,7 @@ So such a post is compared with the records' closing times, and every doubt coun
 
 The newest record alone cannot tell an outage from an absence. So a client that has long been without records fetches the last 20, with a post or without.
 A first version of that reused a reader's catching up, and would have fetched from the start of the absence.
+The second failed the first case once on an overloaded machine, probably because it excused the aborted rounds that it saw. They count as if skipped, which `TestLookingBackExcusesNoAbortedRound` demands.
 
 ## Cost
 

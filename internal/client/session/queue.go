@@ -42,7 +42,7 @@ type Result struct {
 	Included bool
 	Digests  record.Digests
 
-	Missed bool   // the round was published, and the client has no receipt for it
+	Missed bool   // the round was published or looked back on, and the client has no receipt for it
 	Why    string // why a post would be missing
 
 	// Age is how long ago the round closed. It is zero unless three servers have confirmed the clock.
