@@ -62,3 +62,13 @@ func TestWithholdingSparesACopyMadeOfLinks(t *testing.T) {
 		t.Error("the second post is left in the archive, or is erased from the copy")
 	}
 }
+
+func TestNothingIsOverwrittenWhileItsLinksCannotBeCounted(t *testing.T) {
+	dir, kept := t.TempDir(), t.TempDir()
+	a, path := open(t, dir), filepath.Join(dir, "rounds")
+	fill(t, a, postsLog(1).Rounds)
+	check(t, errors.Join(os.Rename(path, filepath.Join(kept, "rounds")), os.Symlink(path, path)))
+	if err := a.zero(0, a.roundsEnd); err == nil || !onDisk(kept, "unlawful 0") {
+		t.Errorf("it overwrote the round, or said nothing: %v", err)
+	}
+}
