@@ -278,6 +278,7 @@ func (c *Client) runSession(ctx context.Context, resume uint64, newEra bool) uin
 		}
 		status, wake := s.Step(now(hooks), e)
 		c.updateStatus(status)
+		s.StepEnded(time.Now())
 		c.newest.Store(cmp.Or(status.Newest, c.newest.Load()))
 		if moveChecks.due(status.Round) {
 			n.checkForMoves(status.Sampled)

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -164,6 +165,7 @@ type Waiting struct {
 	Cancelling bool   // Cancel has been called
 	Kept       Reason // unless this is zero, it waits for SendAgain or Cancel
 	Found      bool   // it was waiting at the last start or wake, and [Status.GraceUntil] is still to come
+	Saved      bool   // it is in the last round for which the client has receipts
 }
 
 // Waiting returns the queue, oldest first. Look at it after [Open]: a post that an earlier run
@@ -178,7 +180,8 @@ func (c *Client) waiting() (queue []Waiting) {
 	inGrace := time.Now().Before(c.graceUntil)
 	for _, p := range c.state.Outbox.Posts() {
 		found := inGrace && p.Found() && !p.Sent()
-		queue = append(queue, Waiting{PostID(p.ID), p.Post().Text, p.Guards(), p.Sent(), p.Cancelling(), p.Kept(), found})
+		saved := p.IsIn(slices.Max(c.state.Receipted[:]))
+		queue = append(queue, Waiting{PostID(p.ID), p.Post().Text, p.Guards(), p.Sent(), p.Cancelling(), p.Kept(), found, saved})
 	}
 	for _, e := range c.unsaved {
 		if e.Kind == Cancelled {

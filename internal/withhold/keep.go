@@ -65,7 +65,8 @@ func (k *Keeper) load() error {
 // erase applies the list that is in force, unless that has been done.
 func (k *Keeper) erase() error {
 	withheld := k.own.merged(k.logged).Withheld()
-	if k.applied != nil && maps.Equal(withheld, k.applied) && k.archive.Unerased() == nil {
+	canFinish := k.archive.Unerased() != nil && archive.CheckUnshared(k.archive.Dir()) == nil
+	if k.applied != nil && maps.Equal(withheld, k.applied) && !canFinish {
 		return nil
 	}
 	k.applied = nil

@@ -107,6 +107,9 @@ func (o *Outbox) Cancel(id uint64, now time.Time) error {
 // Sent reports whether the post is in a round that is not settled.
 func (p *Post) Sent() bool { return p.sent == 1 }
 
+// IsIn reports whether the post was sent in that round.
+func (p *Post) IsIn(round uint64) bool { return p.Sent() && p.round == round }
+
 // Cancelling reports whether [Outbox.Cancel] has been called for the post.
 func (p *Post) Cancelling() bool { return p.cancelledAt != 0 }
 

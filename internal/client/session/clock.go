@@ -26,6 +26,9 @@ func (c *clock) advance(t Time) (jumped bool) {
 	step := t.Wall.Sub(c.wall) - t.Monotonic.Sub(c.now)
 	if jumped = step.Abs() > c.longTimeout; jumped {
 		c.slip = 0
+		if c.long { // no sleep turns a clock back, and between visits no server can say so
+			c.offset -= min(step, 0)
+		}
 	} else {
 		c.slip += step
 	}
@@ -34,6 +37,14 @@ func (c *clock) advance(t Time) (jumped bool) {
 	}
 	c.now, c.wall = t.Monotonic, t.Wall
 	return jumped
+}
+
+// excuseUntil keeps a step's own work, such as a write to a slow disk, from looking like a sleep.
+// More than a period of it is as bad as one.
+func (c *clock) excuseUntil(t time.Time) {
+	if t.After(c.wakeAt) && t.Sub(c.now) <= c.period {
+		c.wakeAt = t
+	}
 }
 
 // due reports whether t has come. If not, it asks for a step at t.

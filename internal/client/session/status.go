@@ -115,7 +115,8 @@ func (r *reporter) diagnose() (stalled bool, problem error) {
 	// for the time in which the client was not there to receive it.
 	next := r.schedule.nextRound()
 	if next != nil && hasEntry && r.clock.due(r.schedule.deadlineOf(next).Add(2*r.period)) {
-		stalled = stalled || r.clock.due(next.learnedAt.Add(2*r.period)) && r.clock.due(r.clock.resumedAt.Add(r.period))
+		hasArrived := !r.long || r.clock.due(r.servers.entry.openedAt.Add(r.longTimeout))
+		stalled = stalled || r.clock.due(next.learnedAt.Add(2*r.period)) && r.clock.due(r.clock.resumedAt.Add(r.period)) && hasArrived
 	}
 	return stalled, problem
 }

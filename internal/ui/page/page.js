@@ -179,7 +179,7 @@ function sayWhen(post) {
 
 function sayStep(post, step, ended) {
   if (state.deadline && ["queued", "retry", "released"].includes(step)) return `${say(`step.${step}`)} ${sayWhen(post)}`;
-  if (state.visit === "entered" && ["sent", "saved"].includes(step)) return say("visit.saved", when(state.deadline));
+  if (post.entered) return say("visit.saved", when(state.deadline));
   if (step === "cancelled" && post.copied) return say("step.cancelledhere");
   return say(ended && post.earlier ? `step.${step}earlier` : `step.${step}`);
 }
