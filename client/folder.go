@@ -1,8 +1,8 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,7 +33,12 @@ type Dir struct {
 	claim *durable.Claim
 
 	mu    sync.Mutex
-	known map[string][sha256.Size]byte // the hash of each of the vitalFiles, as last read or written
+	known map[string]knownFile // each of the vitalFiles, as last read or written
+}
+
+type knownFile struct {
+	data []byte
+	info fs.FileInfo
 }
 
 // vitalFiles are those without which a saved post cannot be read back.
@@ -54,7 +59,7 @@ func OpenDir(path string) (*Dir, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot use the folder (%w): check that it is yours", err)
 	}
-	return &Dir{path: path, claim: claim, known: map[string][sha256.Size]byte{}}, nil
+	return &Dir{path: path, claim: claim, known: map[string]knownFile{}}, nil
 }
 
 // ReadFile implements [Folder].
@@ -99,14 +104,23 @@ func (d *Dir) WriteFile(name string, data []byte) error {
 	if err := d.check(); err != nil {
 		return err
 	}
+	err := d.replace(name, data)
+	return cmp.Or(d.check(), err)
+}
+
+func (d *Dir) replace(name string, data []byte) error {
 	path, err := d.locate(name)
 	if err != nil {
 		return err
 	}
 	d.note(name, nil, false) // until the write succeeds, either version may be there
-	err = durable.Shred(path, func() error { return durable.WriteFile(path, data) })
+	err = overwrite(path, data)
 	d.note(name, data, err == nil)
-	return cmp.Or(d.check(), err)
+	return err
+}
+
+func overwrite(path string, data []byte) error {
+	return durable.Shred(path, func() error { return durable.WriteFile(path, data) })
 }
 
 // note remembers what a file holds, or that this is not known.
@@ -114,11 +128,18 @@ func (d *Dir) note(name string, data []byte, isKnown bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if delete(d.known, name); isKnown && slices.Contains(vitalFiles, name) {
-		d.known[name] = sha256.Sum256(data)
+		d.remember(name, data)
 	}
 }
 
-// check returns nil only if the folder is still this client's, and as the client left it.
+// remember needs mu.
+func (d *Dir) remember(name string, data []byte) {
+	info, _, _ := durable.Stat(filepath.Join(d.path, name)) // without it, any change counts as a replacement
+	d.known[name] = knownFile{slices.Clone(data), info}
+}
+
+// check returns nil only if the folder is still this client's, and as the client left it. A file that
+// has been damaged in place is written again, since this process may have the only sound copy.
 func (d *Dir) check() error {
 	if err := d.claim.Check(); errors.Is(err, durable.ErrGone) {
 		return ErrFolderGone
@@ -127,15 +148,28 @@ func (d *Dir) check() error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for name, hash := range d.known {
-		data, state, err := durable.Read(filepath.Join(d.path, name))
-		if state == durable.Unknown {
+	for name, known := range d.known {
+		data, _, err := durable.Read(filepath.Join(d.path, name))
+		if err == nil && !bytes.Equal(data, known.data) {
+			err = d.mend(name, known)
+		}
+		if err != nil {
 			return err
-		} else if sha256.Sum256(data) != hash {
-			return ErrFolderGone
 		}
 	}
 	return nil
+}
+
+func (d *Dir) mend(name string, known knownFile) error {
+	if info, _, _ := durable.Stat(filepath.Join(d.path, name)); !os.SameFile(info, known.info) {
+		return ErrFolderGone
+	}
+	path, err := d.locate(name)
+	if err != nil {
+		return err
+	}
+	defer d.remember(name, known.data)
+	return overwrite(path, known.data)
 }
 
 // Close lets another client use the folder.

@@ -41,3 +41,17 @@ func TestNothingIsSavedIntoAFolderThatHasChangedHands(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatIsDamagedUnderARunningClientIsWrittenAgain(t *testing.T) {
+	for _, name := range []string{folder.IdentityFile, folder.OutboxFile} {
+		path := t.TempDir()
+		dir := must.Get(client.OpenDir(path))
+		defer dir.Close()
+		must.Get(0, dir.WriteFile(name, []byte("sound")))
+		must.Get(0, os.WriteFile(filepath.Join(path, name), []byte("sOund"), 0o600))
+		err := dir.WriteFile(folder.ChangesFile, nil)
+		if stored := must.Get(os.ReadFile(filepath.Join(path, name))); err != nil || string(stored) != "sound" {
+			t.Errorf("%s holds %q, and the error is %v", name, stored, err)
+		}
+	}
+}

@@ -15,7 +15,7 @@ Copying `rounds` to break the link was rejected. It may have hundreds of gigabyt
 
 ## Cost
 
-The operator must delete the link first. A post that is added to the list by hand meanwhile is not served, but is not erased either. The log says so, and a start is refused. Windows does not report links.
+The operator must delete the link first. A post that is added to the list by hand meanwhile is not served, but is not erased either. The log and `status` [say so](bug-872-hard-link-stops-server.md). Windows does not report links.
 
 ## Test
 
