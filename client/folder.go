@@ -161,7 +161,9 @@ func (d *Dir) check() error {
 }
 
 func (d *Dir) mend(name string, known knownFile) error {
-	if info, _, _ := durable.Stat(filepath.Join(d.path, name)); !os.SameFile(info, known.info) {
+	if info, _, err := durable.Stat(filepath.Join(d.path, name)); err != nil {
+		return err
+	} else if !os.SameFile(info, known.info) {
 		return ErrFolderGone
 	}
 	path, err := d.locate(name)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -50,5 +51,24 @@ func TestAClientThatIsAdriftAsksTheTimeBeforeItLooksBack(t *testing.T) {
 	}
 	if from := (*s.follower.lastFollow.of(entry)).From; from != 98-lookBack {
 		t.Errorf("it follows from round %d", from)
+	}
+}
+
+func TestAClientAsksAStalledServerForItsOwnRound(t *testing.T) {
+	for name, adrift := range map[string]bool{"in touch": false, "adrift": true} {
+		t.Run(name, func(t *testing.T) {
+			if adrift {
+				knownbug.Mark(t, "adrift-in-a-stall")
+			}
+			s := start()
+			s.unused = 3
+			s.Session = New(Config{Federation: s.fed, Confirmed: true, Network: s, Queue: s, Resume: 2, Adrift: adrift}, s.time)
+			s.step(Event{})
+			status := s.status(true)
+			status.Next = 10
+			if s.fromFirst(status); *s.follower.lastFollow.of(s.servers.entry) == nil {
+				t.Error("it asked for no record")
+			}
+		})
 	}
 }
