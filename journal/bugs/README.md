@@ -265,3 +265,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [830, 831](bug-830-windows-wait-for-the-log.md) | Beside a faulty server, each window of a widening waited for the log. A slow peer was dialled again at every slice |
 | [790](bug-790-outage-seen-late.md) | A round could act on a block before the outage that it ended was counted |
 | [800](bug-800-restored-key.md) | A server that was rebuilt and then restored is a hidden fault for a long round (open) |
+| [880](bug-880-desk-index-flip.md) | A flipped bit in the desk's index hid a post (partly open) |
+| [881](bug-881-desk-behind.md) | A desk that is behind does not say so (open) |
+| [882](bug-882-desk-late-text.md) | A text that reaches the desk late is never new (open) |
+| [883](bug-883-desk-words.md) | The desk misses some words as they are written (open) |

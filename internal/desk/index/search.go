@@ -1,7 +1,9 @@
 package index
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -31,6 +33,8 @@ type Search struct {
 	Limit        int
 }
 
+var errAltered = errors.New("the index is damaged")
+
 // Search returns each text that matches once, newest first.
 func (x *Index) Search(ctx context.Context, s Search) (hits []Hit, err error) {
 	from, before := int64(math.MinInt64), int64(math.MaxInt64)
@@ -57,7 +61,10 @@ func (x *Index) Search(ctx context.Context, s Search) (hits []Hit, err error) {
 			if s.Skip != nil && s.Skip(key) {
 				continue
 			}
-			if hit := t.hit(key, from, before); idOf(hit.Place) == id {
+			if hit := t.hit(key, from, before); idOf(hit.Place) < id {
+				// A text's hash leads to this line, or to a later day's.
+				t.err = cmp.Or(t.err, errAltered)
+			} else if idOf(hit.Place) == id {
 				if hits = append(hits, hit); len(hits) == s.Limit {
 					return
 				}

@@ -1,0 +1,117 @@
+package desk
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/desk/index"
+	"github.com/lanternwall/lanternwall/internal/desk/notebook"
+	"github.com/lanternwall/lanternwall/internal/desk/query"
+	"github.com/lanternwall/lanternwall/internal/desk/site"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
+
+func TestADeskThatReachesNoServerSaysSo(t *testing.T) {
+	knownbug.Mark(t, "desk-behind")
+	f := newFixture(t, "other")
+	f.stop()
+	must.Get(0, f.rounds.Append(f.log.Publish("the harbour tip")))
+	down := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer down.Close()
+	f.server = down.URL
+	f.start(Options{})
+	if !strings.Contains(f.get("/search?q=harbour").is(200).body, "card notice") {
+		t.Error("the page has no notice")
+	}
+	for _, path := range []string{"/export.json", "/export.csv", "/feed.atom"} {
+		if status := f.get(path + "?q=harbour").StatusCode; status != http.StatusServiceUnavailable {
+			t.Errorf("%s lacks the tip, and has status %d", path, status)
+		}
+	}
+}
+
+func TestAWebhookGetsATextThatComesLate(t *testing.T) {
+	knownbug.Mark(t, "desk-late-text")
+	defer func(real http.RoundTripper) { webhookClient.Transport = real }(webhookClient.Transport)
+	synctest.Test(t, func(t *testing.T) {
+		s := &site.Site{Index: must.Get(index.Open(t.TempDir())), Notebook: must.Get(notebook.Open(filepath.Join(t.TempDir(), "n"), func() error { return nil }))}
+		defer s.Index.Close()
+		must.Get(0, s.Notebook.Change(func(c *notebook.Contents) error {
+			c.Searches = map[string]notebook.Search{"tip": {Webhook: "http://127.0.0.1/"}}
+			return nil
+		}))
+		var got []string
+		webhookClient.Transport = transport(func(r *http.Request) (*http.Response, error) {
+			var c call
+			must.Get(0, json.NewDecoder(r.Body).Decode(&c))
+			for _, post := range c.Posts {
+				got = append(got, post.Text)
+			}
+			return &http.Response{StatusCode: 204}, nil
+		})
+		must.Get(0, s.Index.Add(index.Round{Texts: []string{"", "tip two"}}))
+		time.AfterFunc(time.Minute, func() {
+			must.Get(0, s.Index.Add(index.Round{Texts: []string{"tip one", "tip two"}}, index.Round{Number: 1, Texts: []string{"tip three"}}))
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		callWebhooks(ctx, s, slog.New(slog.DiscardHandler))
+		if !slices.Contains(got, "tip one") {
+			t.Errorf("the webhook had only %q", got)
+		}
+	})
+}
+
+// searchAltered indexes one post, alters the index's file, and searches it.
+func searchAltered(t *testing.T, text, typed string, alter func([]byte) []byte) ([]index.Hit, error) {
+	dir := t.TempDir()
+	x, path := must.Get(index.Open(dir)), filepath.Join(dir, "index.db")
+	must.Get(0, x.Add(index.Round{Texts: []string{text}}))
+	must.Get(0, x.Close())
+	must.Get(0, os.WriteFile(path, alter(must.Get(os.ReadFile(path))), 0o600))
+	x = must.Get(index.Open(dir))
+	defer x.Close()
+	return x.Search(t.Context(), index.Search{Query: must.Get(query.Parse(typed)), Limit: 1})
+}
+
+func TestASearchFindsAWordAsItIsWritten(t *testing.T) {
+	knownbug.Mark(t, "desk-words")
+	for _, c := range [][2]string{{"والدي", "والد*"}, {"البالغين", "بالغ*"}, {"Acme™", "acme"}} {
+		if hits, err := searchAltered(t, c[0], c[1], bytes.Clone); len(hits) != 1 {
+			t.Errorf("%q misses %q: %v", c[1], c[0], err)
+		}
+	}
+}
+
+// flipIn flips a bit of a word in the index. The text has it in capitals, and the terms do not.
+func flipIn(t *testing.T, word string) {
+	hits, err := searchAltered(t, "HARBOUR", "harbour", func(b []byte) []byte {
+		if n := bytes.Count(b, []byte(word)); n != 1 {
+			t.Fatalf("the file has %q %d times", word, n)
+		}
+		b[bytes.Index(b, []byte(word))+len(word)-1] ^= 1
+		return b
+	})
+	if err == nil && (len(hits) != 1 || hits[0].Text != "HARBOUR") {
+		t.Errorf("the search found %v, with no error", hits)
+	}
+}
+
+func TestADamagedTextInTheIndexIsNoticed(t *testing.T) { flipIn(t, "HARBOUR") }
+
+func TestADamagedTermInTheIndexIsNoticed(t *testing.T) {
+	knownbug.Mark(t, "desk-damaged-terms")
+	flipIn(t, "harbour")
+}
