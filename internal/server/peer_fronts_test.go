@@ -1,0 +1,39 @@
+package server_test
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
+	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
+)
+
+// Servers 1 and 2 each list a front that does not run.
+func TestStatusCountsPeersWhoseFrontsHaveFailed(t *testing.T) {
+	slowtest.Mark(t)
+	knownbug.Mark(t, "unseen-fronts")
+	g := createCluster(t, federation.DefaultTables)
+	for n := 1; n <= 2; n++ {
+		must.Get(0, operator.AddFront(g.Home(n), "east", filepath.Join(t.TempDir(), "east.front"), operator.FrontOptions{}))
+	}
+	g.start(allServers...)
+	g.waitServing(7)
+	const faulty = "counts as faulty, because front east"
+	g.waitUntil("both call themselves faulty", func() bool { return g.advises(1, faulty) && g.advises(2, faulty) })
+	g.waitUntil("server 7 has every peer's report", func() bool {
+		return !slices.ContainsFunc(g.status(7).Peers, func(p health.PeerStatus) bool { return !p.Connected || p.Unheard || p.Starting })
+	})
+	for range 20 { // a peer that lags for a moment brings the same warning
+		if !g.advises(7, "no server to spare") {
+			status := g.status(7)
+			t.Fatalf("beside two faulty peers, the advice is %q", operator.Assess(&status).Advice)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
