@@ -52,3 +52,12 @@ func TestNoStepDropsAChoice(t *testing.T) {
 	p.until(`Object.assign(state, { least: 100, wait: true }), offerGuards(), $("#least").value == 100 && $("#wait").checked`)
 	p.until(`new URLSearchParams(location.search).has("light")`)
 }
+
+func TestALoweredGuardEndsWithItsDraft(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	p := newStagedPage(t)
+	p.open()
+	p.until(`state && ($("#least").value = 0, $("#wait").checked = false, Object.assign(state, { least: 100, wait: true }),
+		$("#text").dispatchEvent(new Event("input")), $("#least").value == 100 && $("#wait").checked)`)
+}

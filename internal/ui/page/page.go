@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/page/view"
 )
@@ -79,7 +80,7 @@ func RunWatched(
 	if err := folder.WriteFile(addressFile, []byte(url+"\n")); err != nil {
 		return fmt.Errorf("cannot write to the folder (%w): make room on its disk", err)
 	}
-	defer os.Remove(filepath.Join(dir, addressFile))
+	defer removeAddress(filepath.Join(dir, addressFile), url)
 	defer hideReads(filepath.Join(dir, addressFile))()
 
 	server := &http.Server{
@@ -89,6 +90,13 @@ func RunWatched(
 	go server.Serve(listener)
 	ready(url)
 	return c.Run(ctx)
+}
+
+// removeAddress spares the file of a client that has taken the folder over.
+func removeAddress(path, url string) {
+	if file, state, _ := durable.Read(path); state == durable.Present && string(file) == url+"\n" {
+		os.Remove(path)
+	}
 }
 
 // inBackground returns a tell that never waits for news, which may be writing to a frozen terminal.

@@ -97,6 +97,10 @@ async function fetchDraft() {
 // A text that seems too long may fit without its hidden marks. Other typing does not wake the client.
 function noteTyping() {
   draft = null;
+  if (!$("#text").value) { // a lowered guard was for the draft that is gone
+    guardsOffered = false;
+    if (state) offerGuards();
+  }
   showDraft();
   if (size($("#text").value) > maxBytes) fetchDraft().then(showDraft, () => {});
 }
