@@ -1,6 +1,4 @@
-# Lock leaves an extension's client stopped if its window closes
-
-Not mended: `stopped-extension`.
+# Lock left an extension's client stopped if its window closed
 
 ## How it showed
 
@@ -10,10 +8,12 @@ A model that wrote none of the code pressed Lock, and closed the extension's win
 
 "lock" and "forget" stop the client, and only the page that asked sent "restart".
 
-## The fix to try
+## Fix
 
-None has been tried, for lack of time. Have the background start the client again after both.
+The background starts the client again by itself after both. If either fails, it says so and marks the icon.
+
+A page that stays open still asks for its own restart, since a tab has no background. That costs a second start of the worker.
 
 ## Test
 
-`TestAnExtensionLocksThoughItsWindowHasClosed`, which is marked.
+`TestAnExtensionLocksThoughItsWindowHasClosed`, which failed in both browsers without the fix. "forget" takes the same path, and has no test in an extension. Nor has a lock that fails.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
 )
@@ -12,7 +11,6 @@ import (
 // The order comes as from a popup that closes before the reply: no page follows it up.
 func TestAnExtensionLocksThoughItsWindowHasClosed(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "stopped-extension")
 	withEachExtension(t, 3*time.Second, func(d *desktop, _ *testFederation, _ *testDoor) {
 		d.press("#begin")
 		d.await(chromium.Connected)

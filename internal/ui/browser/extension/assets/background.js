@@ -78,6 +78,15 @@
     return answer;
   }
 
+  // For an order that stops the client. The popup that gave it may close before the answer.
+  async function callAndRestart(message) {
+    const answer = await call(message);
+    const { problem, detail } = JSON.parse(answer.reply);
+    if (!problem) launch();
+    else if (problem !== "short") halt({ news: "failed", detail }); // a refused passphrase stops nothing
+    return answer;
+  }
+
   const orders = {
     hello: () => announce(news),
     // A popup forgets everything when it closes, and a door's invitation cannot be had twice.
@@ -102,6 +111,8 @@
       await command("stop");
       halt({ news: "failed", detail: body });
     },
+    lock: callAndRestart,
+    forget: callAndRestart,
     restart: launch,
   };
   pages.onmessage = async ({ data }) => {
