@@ -5,14 +5,14 @@ failed() { echo "FAILED: $1" >>"$out/failed"; }
 skipped() { echo "skipped $1" >>"$out/skipped"; }
 
 # watch_machine prints a line a second: the time, the load, the milliseconds that a sync took,
-# and the hundredths of a second that each processor has been idle so far.
+# the hundredths of a second that the machine's host has taken so far, and those that each processor has been idle.
 watch_machine() {
 	local began
 	while sleep 1; do
 		began=${EPOCHREALTIME//[!0-9]/}
 		dd if=/dev/zero of="$out/sync" bs=4k count=1 conv=fsync status=none
 		echo "$((${EPOCHREALTIME//[!0-9]/} / 1000)) $(cut -d' ' -f1 /proc/loadavg) $(((${EPOCHREALTIME//[!0-9]/} - began) / 1000))" \
-			"$(awk '/^cpu[0-9]/ { printf "%d ", $5 + $6 }' /proc/stat)"
+			"$(awk '/^cpu / { printf "%d ", $9 } /^cpu[0-9]/ { printf "%d ", $5 + $6 }' /proc/stat)"
 	done
 }
 
@@ -20,18 +20,20 @@ watch_machine() {
 conditions() {
 	awk -v since="$1" -v mine="$(cpus | paste -sd' ')" '
 		BEGIN { n = split(mine, cpu, " ") }
-		$1 / 1000 >= since && NF >= cpu[n] + 4 {
+		$1 / 1000 >= since && NF >= cpu[n] + 5 {
 			idle = 0
-			for (i in cpu) idle += $(cpu[i] + 4)
+			for (i in cpu) idle += $(cpu[i] + 5)
 			if (then) {
 				busy = n - 10 * (idle - before) / ($1 - then)
 				sum += busy; samples++; full += busy > 0.95 * n
+				taken = 1000 * ($4 - stolen) / ($1 - then) / (NF - 4)
+				if (taken > steal) steal = taken
 			}
-			then = $1; before = idle
+			then = $1; before = idle; stolen = $4
 			if ($2 > load) load = $2
 			if ($3 > sync) sync = $3
 		}
-		END { printf "%.1f of %d cores, all busy for %d s, load up to %d, longest sync %d ms", samples ? sum / samples : 0, n, full, load, sync }
+		END { printf "%.1f of %d cores, all busy for %d s, load up to %d, longest sync %d ms, up to %d%% stolen", samples ? sum / samples : 0, n, full, load, sync, steal }
 	' "$out/machine"
 }
 
@@ -53,7 +55,7 @@ check() {
 	if ((status == 0)); then
 		printf '%s\n' "$(grep -E '^ok\s|KNOWN BUG|^UNSTEADY' "$log"; echo "ok: $result")"
 	else
-		printf '%s\nFAILED: %s\n' "$(tail -n 150 "$log")" "$result"
+		printf '%s\nFAILED: %s\n' "$(grep -v 'no test files' "$log" | tail -n 150)" "$result"
 		failed "$result; see ${log#"$PWD/"}"$'\n'"$(reasons "$log")"
 	fi
 }

@@ -146,7 +146,8 @@ func (r *Reader) latest(caller context.Context) (*record.Round, error) {
 	case caller.Err() != nil:
 		return nil, caller.Err()
 	case answered == 0:
-		return nil, r.mostUseful(failures)
+		failure := r.mostUseful(failures)
+		return nil, failure
 	case answered <= r.maxFaulty:
 		return nil, unsureError{fmt.Errorf("only %d of the servers answered, too few to tell which round is newest: %w",
 			answered, r.mostUseful(failures))}

@@ -100,9 +100,10 @@ func join(
 		return conn, err
 	}, inv, lastWait)
 	if err == ErrUnreachable && cmp.Or(id.Proxy, noProxy) != noProxy && !passedProxy.Load() {
-		if err = ErrProxy; refused.Load() {
-			err = errProxyRefused
-		}
+		err = ErrProxy
+	}
+	if err == ErrProxy && refused.Load() {
+		err = errProxyRefused
 	}
 	if err != nil {
 		return err

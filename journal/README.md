@@ -24,6 +24,7 @@ Start with [the defence](defence.md): most of the rest follows from it.
 | --- | --- | --- |
 | [defence.md](defence.md) | How to find a client who sends noise | Proofs on secret shares, tested a bucket at a time. One culprit in 50,000 costs under 0.1 s of CPU |
 | [whole-tables.md](whole-tables.md) | The first design's pad, decoder, size and arithmetic | Ring-LWE, and a decoder in two steps. It works, at 283 KB a client and round |
+| [rescue.md](rescue.md) | How to keep members from jamming a whole table | Read such a round from its factors. Reviewed, and not built |
 | [full-links.md](full-links.md) | What to do when whole tables fill the servers' links | Rules that took a round on slow links from 32 s to 1.5 s, and are no cure |
 | [pulled-fragments.md](pulled-fragments.md) | How whole tables travel between servers | Each server pulls its own fragments |
 | [factored-tables.md](factored-tables.md) | Sending only a table's two factors | A sixtieth of the bytes, and two fifths of a server's CPU. It is the default |
@@ -110,6 +111,8 @@ Start with [the defence](defence.md): most of the rest follows from it.
 - [next.md](next.md) says what we would do next about replies to a source, longer posts, enrolment that a newsroom cannot link to a client, and attacks that watch who is present.
 
 ## How to read a file
+
+The commits between 77fa7de7 and 53e2710c were not kept one by one. So some that these files and the benchmarks name, such as eae0279, are not in the history.
 
 It gives the result first, and then the problem, the options with their numbers, the choice, and the mistakes.
 Its "now" and its figures are of that moment, mostly on a shared and busy machine. Where two files disagree, the newer holds.

@@ -59,6 +59,7 @@ type member struct {
 	backlog []workload.Post
 	posts   map[client.PostID]workload.Post
 	told    map[news]bool
+	hasCopy bool // a second client has run beside it
 
 	sent, saved map[uint64]bool // the rounds in which a post was
 }
@@ -159,7 +160,7 @@ func (m *member) onEvent(c *client.Client, e client.Event) {
 		m.tell(history.Published, e)
 		m.flush()
 	case client.Kept:
-		if e.Reason == client.Copied {
+		if m.hasCopy && e.Reason == client.Copied {
 			delete(m.sent, e.Round) // that round had the other copy, and the owner has been told
 		}
 		if e.Reason != client.Missed {

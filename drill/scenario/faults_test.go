@@ -275,6 +275,9 @@ func restored(clients []int, asOf float64) fault {
 // copied runs a second client beside each, on an old folder.
 func copied(clients []int, asOf float64) fault {
 	return withBackups(clients, asOf, func(m *member) func() {
+		m.mu.Lock()
+		m.hasCopy = true
+		m.mu.Unlock()
 		_, stop := m.run(m.backup)
 		return stop
 	})

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -99,7 +100,10 @@ func TestLiarsCannotHerdClients(t *testing.T) {
 // A round admits one of each pair. The other must find that out, and keep its post. No round
 // may lack a member, and once the owners have closed the copies every post must come out, once.
 func TestCopiedFoldersRepeatNoPost(t *testing.T) {
-	scenario{posts: []int{3 * crowd, 0, 0, 0, 0, 0, 0, 0, 0}, faults: []fault{copied(clients(5), 2.9).during(4.01, 9.1)}}.play(t)
+	t.Parallel()
+	for _, end := range []float64{7.3, 9.1} {
+		t.Run(fmt.Sprint(end), scenario{posts: []int{3 * crowd, 0, 0, 0, 0, 0, 0, 0, 0}, faults: []fault{copied(clients(5), 2.9).during(4.01, end)}}.play)
+	}
 }
 
 // The folders come back with waiting posts that have been published since.

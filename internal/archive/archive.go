@@ -303,10 +303,10 @@ func (a *Archive) Append(r *record.Round) error {
 		a.setOutdated(r.Number)
 	case mayLose:
 		err = fmt.Errorf("%w, and that file may have the last copy of a text", leftoverErr)
-	case indexed:
-		err = a.writeBeside(r, b)
-	default:
+	case !indexed:
 		err = a.write(r, b)
+	default:
+		err = a.writeBeside(r, b)
 	}
 	if err != nil {
 		return err

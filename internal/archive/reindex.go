@@ -23,9 +23,9 @@ func (a *Archive) reindex() error {
 	rounds := &watchedReader{ReaderAt: io.NewSectionReader(a.rounds, 0, size)}
 	ahead := a.nextOriginal(rounds, a.next, a.roundsEnd)
 	for n := a.next; ; n++ {
-		separate, _, err := durable.Read(separatePath(a.dir, n))
-		if err := cmp.Or(rounds.err, err); err != nil {
-			return fmt.Errorf("its index ends before round %d, and what follows cannot be read: %w", a.next, err)
+		separate, state, err := durable.Read(separatePath(a.dir, n))
+		if rounds.err != nil || state == durable.Unknown {
+			return fmt.Errorf("its index ends before round %d, and what follows cannot be read: %w", a.next, cmp.Or(rounds.err, err))
 		}
 		if ahead.ofLaterEra {
 			return fmt.Errorf("round %d is of a later era: copy a newer federation.toml from another server", ahead.round.Number)

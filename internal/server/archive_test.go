@@ -30,6 +30,19 @@ func TestDamagedArchiveIsReported(t *testing.T) {
 		return reply.StatusCode
 	}
 	archive := filepath.Join(g.dataDir(1), "archive")
+	damage := func(name string) {
+		file := must.Get(os.OpenFile(filepath.Join(archive, name), os.O_RDWR, 0))
+		must.Get(file.WriteAt([]byte{must.Get(io.ReadAll(file))[100] ^ 1}, 100))
+		file.Close()
+	}
+	awaitMended := func(name string) {
+		g.waitServing(allServers...)
+		for began := time.Now(); reported() || get() != http.StatusOK; time.Sleep(100 * time.Millisecond) {
+			if time.Since(began) > 2*time.Minute {
+				t.Fatalf("with %s damaged, the round is not mended", name)
+			}
+		}
+	}
 
 	for _, name := range []string{"rounds", "index"} {
 		g.stop(1) // so that no round is in memory
@@ -38,21 +51,19 @@ func TestDamagedArchiveIsReported(t *testing.T) {
 		for _, peer := range allServers[1:] { // or they would mend it at once
 			g.stop(peer)
 		}
-		file := must.Get(os.OpenFile(filepath.Join(archive, name), os.O_RDWR, 0))
-		must.Get(file.WriteAt([]byte{must.Get(io.ReadAll(file))[100] ^ 1}, 100))
-		file.Close()
+		damage(name)
 		if status := get(); status != http.StatusInternalServerError || !reported() {
 			t.Fatalf("with %s damaged a reader got %d, and reported is %v", name, status, reported())
 		}
 		for _, peer := range allServers[1:] {
 			g.start(peer)
 		}
-		g.waitServing(allServers...)
-		for began := time.Now(); reported() || get() != http.StatusOK; time.Sleep(100 * time.Millisecond) {
-			if time.Since(began) > 2*time.Minute {
-				t.Fatalf("with %s damaged, the round is not mended", name)
-			}
-		}
+		awaitMended(name)
+
+		g.stop(1)
+		damage(name)
+		g.start(1)
+		awaitMended(name)
 
 		g.stop(1)
 		os.RemoveAll(archive)

@@ -264,7 +264,7 @@ func rehearse(t *testing.T, old, current string, tables federation.Tables) {
 		return nil
 	})
 	fenced := five[slices.IndexFunc(five, func(n int) bool { return !r.Server(n).Running() })]
-	if output, err := r.try(old, "server", "--home", r.Home(fenced)); err == nil || !strings.Contains(output, ".new: is a directory") {
+	if output, err := r.try(old, "server", "--home", r.Home(fenced)); err == nil || !regexp.MustCompile(`(may-begin|era\.toml)\.new: is a directory`).MatchString(output) {
 		t.Fatalf("started again, the old program said %s", output)
 	}
 	r.awaitOutput(r.post(waiter, old, waiting), "queued")

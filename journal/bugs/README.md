@@ -265,7 +265,90 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [830, 831](bug-830-windows-wait-for-the-log.md) | Beside a faulty server, each window of a widening waited for the log. A slow peer was dialled again at every slice |
 | [790](bug-790-outage-seen-late.md) | A round could act on a block before the outage that it ended was counted |
 | [800](bug-800-restored-key.md) | A server that was rebuilt and then restored is a hidden fault for a long round (open) |
-| [880](bug-880-desk-index-flip.md) | A flipped bit in the desk's index hid a post (partly open) |
-| [881](bug-881-desk-behind.md) | A desk that is behind does not say so (open) |
-| [882](bug-882-desk-late-text.md) | A text that reaches the desk late is never new (open) |
-| [883](bug-883-desk-words.md) | The desk misses some words as they are written (open) |
+| [850](bug-850-dash-as-text.md) | `post -` published a dash, and lost the text |
+| [851](bug-851-cancel-ignores-argument.md) | `post --cancel TEXT` erased every waiting post |
+| [852](bug-852-empty-flag.md) | An empty `--passphrase-file` made an unlocked folder |
+| [853](bug-853-octal-flags.md) | `--min-crowd 0100` gave 64 |
+| [854](bug-854-passphrase-of-lines.md) | A passphrase was accepted that could never be typed |
+| [855](bug-855-files-replaced.md) | `init` and `mirror` overwrote files that they had not made |
+| [856](bug-856-dead-http2.md) | Readers and mirrors kept using a dead connection |
+| [857](bug-857-suspended-client.md) | `post` hung while the client was suspended |
+| [858](bug-858-proof-of-later-era.md) | `verify` called a true proof false |
+| [859](bug-859-invitations-used-up.md) | A failed write used up invitations in silence |
+| [860](bug-860-certificate-unsaved.md) | A certificate that could not be saved was never saved |
+| [861](bug-861-move-keeps-old-url.md) | A move left the bulletin at the old name |
+| [862](bug-862-url-with-path.md) | A URL with a path gave links that led nowhere |
+| [863](bug-863-socks-refusal.md) | A refused proxy password was blamed on the network |
+| [864](bug-864-read-misses-a-moved-text.md) | One `read` could miss a text that only a moved server had |
+| [865](bug-865-stranger-ends-follower.md) | In an outage, one server could end `read --follow` |
+| [866](bug-866-header-without-number.md) | A client that had just enrolled could make a header with no number |
+| [867](bug-867-front-leaks-calls.md) | After six pauses of its server, a front answered no reader |
+| [868](bug-868-front-bare-502.md) | A front answered with an empty 502 |
+| [869](bug-869-stocks-merged.md) | `newsroom list` showed two doors' stocks as one |
+| [870](bug-870-large-quota.md) | `newsroom list` always failed for a quota of millions |
+| [871](bug-871-new-keys-lift-withholding.md) | The steps for a leaked key brought withheld posts back |
+| [872](bug-872-hard-link-stops-server.md) | A linked copy of the archive could stop a server |
+| [873](bug-873-withhold-beside-a-log-file.md) | A mirror could not withhold beside a file called `log` |
+| [874](bug-874-vote-of-another-server.md) | `vote` said "Voted" for a server that was stopped |
+| [875](bug-875-slow-disk-holds-post.md) | On a slow disk, a post never left |
+| [876](bug-876-visit-says-servers-have-it.md) | The page could say that the servers had a post which they never had |
+| [877](bug-877-visit-clock-set-back.md) | A clock that was set back kept a visitor away |
+| [878](bug-878-visit-false-stall.md) | A late visitor said that the federation was stalled |
+| [879](bug-879-damage-while-running.md) | A damaged outbox under a running client lost its posts |
+| [880](bug-880-desk-index-flip.md) | Bug 880: a flipped bit in the desk's index hid a post (partly open) (partly open) |
+| [881](bug-881-desk-behind.md) | Bug 881: a desk that is behind does not say so (open) |
+| [882](bug-882-desk-late-text.md) | Bug 882: a text that reaches the desk late is never new (open) |
+| [883](bug-883-desk-words.md) | Bug 883: the desk misses some words as they are written (open) |
+| [885](bug-885-old-number.md) | A returning member makes its header with its old number (open) |
+| [886](bug-886-forgotten-release.md) | "Send it again" is forgotten if the tab closes within a minute (open) |
+| [887](bug-887-stopped-extension.md) | Lock left an extension's client stopped if its window closed |
+| [888](bug-888-unseen-fronts.md) | Status says "All is well" beside two peers whose fronts have failed (open) |
+| [890](bug-890-adrift-in-a-stall.md) | A client that is adrift is not told of its post during a stall (open) |
+| [891](bug-891-lowered-guards-outlive-draft.md) | Guards that were lowered for one draft stayed off for the next |
+| [892](bug-892-ousted-client-removes-address.md) | A client that had lost its folder removed its successor's address |
+| [893](bug-893-short-newcomer-wait.md) | A newcomer's wait could be half of what the guide says |
+| [900](bug-900-engine-stop.md) | After a pause, a server stayed at one height and ignored SIGTERM |
+| [901](bug-901-dead-connections.md) | Dead connections locked a server out of its peers |
+| [902](bug-902-fork-across-era.md) | A second history that changed era was not noticed, and erased the true one |
+| [903](bug-903-permit-for-any-key.md) | A backup, unpacked over a new home, began a second bulletin |
+| [904](bug-904-old-sealing-keys.md) | An earlier era's sealing keys could be used again |
+| [905](bug-905-unchecked-erasure.md) | Nobody was told when a sealing key could not be overwritten |
+| [906](bug-906-lost-at-new-era.md) | A server that loses its data as an era begins waits for the word (open) |
+| [920](bug-920-unreadable-apart.md) | A file with the wrong owner was replaced by a copy that lacked a text |
+| [921](bug-921-unreadable-record.md) | One read error erased a round's record |
+| [922](bug-922-archive-moved-while-running.md) | A server went on writing to deleted files |
+| [923](bug-923-withhold-leaves-record.md) | `withhold` said "erased here" and left the unsigned record |
+| [924](bug-924-torn-copy-stays.md) | A torn copy of a withheld post stayed on the disk |
+| [925](bug-925-unreadable-serial.md) | Live invitations were called "not printed" |
+| [926](bug-926-hard-linked-copy.md) | `withhold` erased a copy that was made of links |
+| [927](bug-927-withheld-heading-case.md) | A capital letter lifted every earlier withholding |
+| [928](bug-928-mirror-of-moved-data.md) | A mirror without its list served a withheld post again |
+| [929](bug-929-unchecked-archive.md) | "All is well" and "has every round" were said of rounds that nobody had read |
+| [930](bug-930-last-copy-after-a-start.md) | After a start, `status` left out a last copy |
+| [931](bug-931-status-of-another-server.md) | `status --home` reported on another folder's server |
+| [932](bug-932-behind-at-a-change.md) | At a change of era, `status` called every sound peer behind |
+| [950](bug-950-first-save.md) | A client was connected before its folder was whole |
+| [951](bug-951-newcomer-wait.md) | The newcomer's wait ran out before the client had been in any round |
+| [952](bug-952-missed-by-the-clock.md) | Missed rounds were counted by the clock |
+| [953](bug-953-grace-of-the-old-era.md) | The time to cancel was two periods of an era that was over |
+| [954](bug-954-copy-after-a-copy.md) | A second copy of a folder published a post twice |
+| [955](bug-955-copies-starve-a-post.md) | One running copy of a folder starved the posts of the other |
+| [956](bug-956-deleted-lock.md) | Two clients ran in one folder, and a queued post vanished |
+| [957](bug-957-released-outbox-damaged.md) | The last release's outbox was called damaged |
+| [958](bug-958-old-outboxes.md) | Old outboxes opened after a new passphrase |
+| [959](bug-959-replayed-herald.md) | An old herald made a client set 86 MB aside |
+| [960](bug-960-undone-cancel.md) | A backup undoes a Cancel (a limit) |
+| [970](bug-970-two-copies-of-a-post.md) | The page said "Cancelling", and would have closed without asking |
+| [971](bug-971-crowd-choice-reset.md) | Going back to mend a typo reset the chosen crowd |
+| [972](bug-972-posts-behind-error.md) | A post was published behind an error, with no Cancel |
+| [973](bug-973-lock-drops-cancel.md) | After Lock, Cancel and Stay, every Cancel was ignored |
+| [974](bug-974-cleared-site-data.md) | A tab said "Waiting" for a post that was saved nowhere |
+| [975](bug-975-cancelled-then-too-late.md) | "It will never be published" became "Too late" on a reload |
+| [976](bug-976-rtl-line-order.md) | The site showed two lines of Arabic in another order than the preview |
+| [977](bug-977-search-hamza.md) | Search missed common Arabic spellings, and some quotation marks |
+| [978](bug-978-sites-wrong-errors.md) | The site gave the wrong errors |
+| [979](bug-979-frozen-catch-up.md) | After a long break, a reading page answered no button |
+| [990](bug-990-withhold-before-upgrade.md) | The new `withhold` locked the old server out |
+| [991](bug-991-refused-but-changed.md) | "nothing has been changed" was false |
+| [992](bug-992-fence-lost-in-a-move.md) | A voter that moves loses its fence (open) |
+| [993](bug-993-same-number-new-protocol.md) | A new protocol had the last release's number |

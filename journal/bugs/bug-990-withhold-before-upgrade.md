@@ -1,4 +1,4 @@
-# 990: the new `withhold` locked the old server out
+# The new `withhold` locked the old server out
 
 A model that wrote none of the code found it. In a home of cd2b45a, the new `withhold` wrote a list that the old program refused. Neither program would then run, and the old one's advice, to restore the list, brought the post back.
 

@@ -1,4 +1,4 @@
-# 991: "nothing has been changed" was false
+# "nothing has been changed" was false
 
 A model that wrote none of the code found it. Started on a home of b1f8cdc, the new program refused it, but had rewritten `data/owner`. The old program then refused the folder too, and advised moving it aside.
 

@@ -1,4 +1,4 @@
-# 992: a voter that moves loses its fence (open)
+# A voter that moves loses its fence (open)
 
 A model that wrote none of the code found it. Three operators vote to upgrade, and then move their servers. With the two that did not vote, they run the new era with the old program. The new one refuses all five. Nothing is lost or forked.
 

@@ -1,4 +1,4 @@
-# 993: a new protocol had the last release's number
+# A new protocol had the last release's number
 
 A review found that this program and 77fa7de7 both said `lanternwall/5`, and gave their logs one version, though their messages and rules differ. `vote upgrade` said "Nothing to do" to a server of 77fa7de7.
 

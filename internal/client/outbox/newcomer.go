@@ -13,7 +13,7 @@ const MinWait, MaxWait = 10, 120
 
 func (o *Outbox) waitRange() (least, most uint64) {
 	most = o.within(MaxWait)
-	return max(most*MinWait/MaxWait, 1), most
+	return (most*MinWait + MaxWait - 1) / MaxWait, most
 }
 
 func (o *Outbox) drawWait(random uint32) uint64 {

@@ -168,7 +168,7 @@ func (s *Site) Write(dir string) error {
 	files[wasmFile+".br"], files[NginxFile] = program.Brotli, s.nginx()
 	if _, manifest, _ := durable.Lstat(filepath.Join(dir, path.Dir(ManifestFile))); manifest != durable.Present { // which is made first
 		for name := range files {
-			if _, state, _ := durable.Lstat(filepath.Join(dir, name)); state == durable.Present {
+			if info, state, _ := durable.Lstat(filepath.Join(dir, name)); state == durable.Present && info.Size() > 0 {
 				return fmt.Errorf("%s is another site's, and would be replaced: give --out a folder of its own", filepath.Join(dir, name))
 			}
 		}

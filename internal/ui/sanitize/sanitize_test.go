@@ -2,10 +2,13 @@ package sanitize
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/bidi"
 )
 
 var hostile = map[string]string{
@@ -47,7 +50,13 @@ func FuzzPlain(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, s string) {
 		encoded, _ := json.Marshal(s)
-		shown := strings.NewReplacer("↵\u200e", "↵", "↵\u200f", "↵").Replace(Text(s))
+		shown := Text(s)
+		if strings.ContainsFunc(s, func(r rune) bool {
+			p, _ := bidi.LookupRune(r)
+			return slices.Contains([]bidi.Class{bidi.R, bidi.AL, bidi.AN}, p.Class()) && !unicode.Is(unicode.Bidi_Control, r)
+		}) {
+			shown = strings.NewReplacer("↵\u200e", "↵", "↵\u200f", "↵").Replace(shown)
+		}
 		if strings.ContainsFunc(s, isRightToLeft) {
 			shown = strings.NewReplacer("\u200e", "", "\u200f", "", "\u061c", "").Replace(shown)
 		}
