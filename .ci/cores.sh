@@ -12,17 +12,26 @@ cpus() {
 booked=()
 book() { booked+=("$1 $(printf '%q ' "${@:2}")"); }
 
-# run_booked runs the queue. Whenever processors are free, it starts the first checks that fit.
+# host_is_crowded reports whether a virtual machine has lately lost a tenth of its time to its neighbours.
+# It says no once the queue, at 45 s a drill, would otherwise not have started by the 70th minute.
+host_is_crowded() {
+	((SECONDS + 45 * ${#booked[@]} < 70 * 60)) &&
+		tail -n 15 "$out/machine" | awk 'NR == 1 { then = $1; stolen = $4 } END { exit !(100 * ($4 - stolen) > ($1 - then) * (NF - 4)) }'
+}
+
+# run_booked CONDITION runs the queue. Whenever processors are free, it starts the first checks that fit.
+# While the condition holds, it starts none once half of them are booked.
 run_booked() {
-	local job need ended free mine later
+	local job need ended free mine later crowded
 	local -A running=() # each one's processors, by its process
 	mapfile -t free < <(cpus)
 	while ((${#booked[@]} + ${#running[@]})); do
-		later=()
+		later=() crowded=0
+		! "$1" || crowded=1
 		for job in "${booked[@]}"; do
 			need=${job%% *}
 			((need <= cores)) || need=$cores
-			if ((need > ${#free[@]})); then
+			if ((need > ${#free[@]} || crowded && 2 * ${#free[@]} <= cores)); then
 				later+=("$job")
 				continue
 			fi

@@ -91,6 +91,7 @@ Start with [the defence](defence.md): most of the rest follows from it.
 | --- | --- | --- |
 | [structure.md](structure.md) | How much code a source must trust | A small program of its own, a pure session, and parts whose use of each other runs one way |
 | [names.md](names.md) | Which words the code and the protocol use | The usual terms of Go and cryptography. Users keep their everyday words |
+| [ci.md](ci.md) | How to keep tests from starving each other | Each check in real time books its own processors |
 | [testing.md](testing.md) | How to know that a test can fail | Drills under one checker, traitors, each defence taken out in turn, and five hostile readings |
 | [outside.md](outside.md) | Whether the promises hold for someone who did not write the code | Five faults were found and mended. On thin links, censors can still cost a client a round |
 | [baseline.md](baseline.md) | What later versions are measured against | Commit 22d7d86, where a client's traffic was 381 KB a round |

@@ -96,3 +96,18 @@ Of the arithmetic's tests and the ledger's tests of hashes it mostly compared na
 | `.ci/run` | Stricter. It adds the scenarios, a drill, and two narrower paths of the arithmetic. The server's race tests are only dealt out. |
 
 `TestAnOlderProgramsBlocksKeepTheirRules` went earlier, [with its rules](upgrading.md#deleted): an older program's log is erased at the upgrade. `TestAnOldEraSnapshotKeepsAllThatItHad` covers what is carried over.
+
+## The changes with bugs 850 to 993
+
+A model that wrote none of them read every changed test. It found these weaker, and each was restored as it proposed. Nobody read the restorations.
+
+| test | how it was weaker |
+| --- | --- |
+| `TestCopiedFoldersRepeatNoPost` | Its copies ran for longer. Both lengths are played |
+| Every scenario | It excused a post that was kept for a copy. Only one with a running copy does |
+| `FuzzPlain` | It allowed a mark of direction in texts that need none |
+| `TestDamagedArchiveIsReported` | It did no damage before a start |
+| The upgrade's rehearsal | It took any folder for the fence |
+| The lists of checks | Four checks had been rewritten so that the search missed them |
+
+The search also misses the limit on a peer's connections, which was not restored. `TestAPeerKeepsOnlyItsNewestConnections` tests it, in place of `TestAPeerGetsOnlySoManyConnections`.

@@ -369,3 +369,20 @@ So do not count on whole tables for 50,000 clients under attack.
 Over 50 smaller workloads are not in CI. [Their list](../drill/workloads/README.md) has the last result of each. With whole tables, two failed in their last run.
 In *undertow* censors kept out clients on slow links, and only a smaller version was played after [that fix](bugs/bug-30-kept-out.md). *Backwash* had links thinner than the guide asks.
 Two [scripts](../drill/blackbox) use only the commands in the guides. They passed at d939f69. A run of 500 rounds passed at d27c30d.
+
+## At 53e2710c
+
+A model that wrote none of the code judged 12 runs with new seeds, on seven crowded cores: 539 rounds, 52,136 posts and 411 faults. No saved post was lost or doubled, and no round forked.
+P26, P28, P66 and P117 broke, by bugs 866 to 868 and 885. P30 broke by `era-gap`, and P104 by bug 893. P103's rule was wrong for long rounds, and a second reader accepted its replacement.
+
+The testers of that commit, and of the fixes after it, left these leads. Unless it says so, each is from reading.
+
+- After a real copy of a folder, one liar may make its client keep its posts again and again, and choose the header that it follows (`copyFinder.onStatus`).
+- `upgrade.TakeOver` erases the old log without comparing histories. A server that is given a later `federation.toml` by hand compares none either.
+- An empty permit from an older `init` counts for any key. A failure to overwrite old roots is not reported.
+- If a clock stands still after a post was written offline, missed rounds can go uncounted.
+- A mirror whose list is restored with an old lifting lifts a later withholding.
+- `lock` reports success though the outbox's new key may wait for the next start.
+- Statuses to an expired member clear a round, but carry no new keys.
+- Seen twice: a server that restarts on a full disk, with a withholding not yet applied, exits.
+- Seen once each: `invite --qr` replaces a picture; five emptied disks stayed `repairing` through the next long round; `post` on a removed client waits on.

@@ -1,0 +1,37 @@
+# Making CI dependable
+
+**Result.** Each check that runs in real time books processors, and no other such check can use them. A drill shares its own with nothing.
+Each failure is listed at the end with its reasons, the load, the longest sync, and the time that the machine's host took.
+No test's limit, timing, workload or seed changed. A model that wrote none of this checked the first version, by reading.
+
+## The problem
+
+CI refused three changes in a row, each for other tests. Five groups of tests ran at once, at a load of 350 on 32 cores. A drill booked cores, but ran on any.
+
+| what failed | cause |
+| --- | --- |
+| `TestInBrowsers`, with empty files | [The first save raced the first dial](bugs/bug-950-first-save.md) |
+| `TestInBrowsers`, closing too soon | [The page joined two reads of its state](bugs/bug-970-two-copies-of-a-post.md) |
+| `TestTwoCensorsBesideADeadServerKeepNoDealerOut` | [A starting client asked only a dead server and two censors](bugs/bug-601-dead-backup.md) |
+| `TestASlowLogCostsNoRoundUnlessClientsWereKeptOut` | [A round saw a block before the outage that it ended](bugs/bug-790-outage-seen-late.md) |
+| `TestPostsComeOutAgainFromOneSoundDisk` | [The test raced the servers](bugs/bug-740-test-raced-lost-roots.md) |
+| *overfull-whole* | It ran beside *bench*, on the same cores. Its swarm was 2.5 s late for want of a core, and four clients missed a round. That the one caused the other is inferred |
+| `TestSmoke` | It ran at that load of 350, and a round took 8.1 s of 8. It is now among the drills |
+
+## What was tried
+
+| option | result |
+| --- | --- |
+| Keep the checks that only compute on the cores that nobody has booked | Built, in 4a9672a7, and stopped after 19 minutes. They had four cores, one hit Go's limit of ten minutes, and the booked cores were half idle. The run would have taken about 75 minutes |
+| Let those checks use idle time on any core, except beside drills and timed tests | Chosen. They give way at once, though they still share the disk and the host |
+| Book 4/3 of each drill's former share | Not run. It would take about 31 minutes, and would ease the drills that flood |
+
+**A wrong guess.** We took the 32 cores to be ours. For ten minutes the host took over half of their time, and the machine got 11 to 21.
+The tests of real servers passed through that. A drill has less slack, so fewer of them start while it lasts.
+
+## Still not dependable
+
+- *floods* keeps [a limit that leaves no room](flaky-tests.md#drills).
+- The step `mutate` still gives a test five runs in which to fail. It prints `UNSTEADY` for each that needs a second, so that those can be mended and the repeats removed.
+- `TestAServerAsksAfterTheQuestion` failed once, on three crowded cores at a load of over 280. The cause is unknown.
+- The liars' requests for blocks in *exhaust* have an old version number, so they test only its refusal.
