@@ -33,6 +33,9 @@ var marks = map[string]mark{
 	"sleeper":       {"nobody_shut_out", keptOut},
 	"crashes":       {"nobody_shut_out", keptOut},
 	"crashes-whole": {"nobody_shut_out", keptOut},
+
+	// Servers with little CPU to spare work off the backlog of a restart.
+	"starve-restart": {"nobody_shut_out", func(t *testing.T) { knownbug.MarkShown(t, "thin-after-restart") }},
 }
 
 // judge fails a drill for each violation, unless the drill has a mark for that rule.

@@ -307,6 +307,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [891](bug-891-lowered-guards-outlive-draft.md) | Guards that were lowered for one draft stayed off for the next |
 | [892](bug-892-ousted-client-removes-address.md) | A client that had lost its folder removed its successor's address |
 | [893](bug-893-short-newcomer-wait.md) | A newcomer's wait could be half of what the guide says |
+| [894](bug-894-thin-after-restart.md) | Servers that were short of CPU after a restart published a thin round (open) |
 | [900](bug-900-engine-stop.md) | After a pause, a server stayed at one height and ignored SIGTERM |
 | [901](bug-901-dead-connections.md) | Dead connections locked a server out of its peers |
 | [902](bug-902-fork-across-era.md) | A second history that changed era was not noticed, and erased the true one |
