@@ -12,11 +12,31 @@ cpus() {
 booked=()
 book() { booked+=("$1 $(printf '%q ' "${@:2}")"); }
 
-# host_is_crowded reports whether a virtual machine has lately lost a tenth of its time to its neighbours.
-# It says no once the queue, at 45 s a drill, would otherwise not have started by the 70th minute.
+# host_is_crowded SECONDS reports whether a virtual machine has lost a fifth of that last time to its neighbours.
 host_is_crowded() {
-	((SECONDS + 45 * ${#booked[@]} < 70 * 60)) &&
-		tail -n 15 "$out/machine" | awk 'NR == 1 { then = $1; stolen = $4 } END { exit !(100 * ($4 - stolen) > ($1 - then) * (NF - 4)) }'
+	tail -n "$1" "$out/machine" | awk 'NR == 1 { then = $1; stolen = $4 } END { exit !(50 * ($4 - stolen) > ($1 - then) * (NF - 4)) }'
+}
+
+# drills_can_wait says no once the queue, at 45 s a drill, would otherwise not have started by the 70th minute.
+drills_can_wait() { ((SECONDS + 45 * ${#booked[@]} < 70 * 60)) && host_is_crowded 15; }
+
+# signal_all SIGNAL PROCESS signals a process, and all that it has started.
+signal_all() {
+	local child
+	kill "-$1" "$2" 2>/dev/null || return 0 # it has just ended
+	for child in $(pgrep -P "$2"); do signal_all "$1" "$child"; done
+}
+
+# yield_to_tests PROCESS pauses work of idle priority while the host is crowded, for as long as out/ci/sharing exists.
+# The host knows nothing of priorities, so that work would then take its time from the tests.
+yield_to_tests() {
+	local until
+	while sleep 5 && [[ -e $out/sharing ]]; do
+		host_is_crowded 5 || continue
+		signal_all STOP "$1"
+		for ((until = SECONDS + 30; SECONDS < until; )); do [[ -e $out/sharing ]] && sleep 1 || break; done
+		signal_all CONT "$1"
+	done
 }
 
 # run_booked CONDITION runs the queue. Whenever processors are free, it starts the first checks that fit.

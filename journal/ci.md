@@ -2,7 +2,7 @@
 
 **Result.** Each check that runs in real time books processors, and no other such check can use them. A drill shares its own with nothing.
 Each failure is listed at the end with its reasons, the load, the longest sync, and the time that the machine's host took.
-No test's limit, timing, workload or seed changed. A model that wrote none of this checked the first version, by reading.
+No test's own limit, timing, workload or seed changed. A model that wrote none of this checked the first version, by reading.
 
 ## The problem
 
@@ -27,7 +27,8 @@ CI refused three changes in a row, each for other tests. Five groups of tests ra
 | Book 4/3 of each drill's former share | Not run. It would take about 31 minutes, and would ease the drills that flood |
 
 **A wrong guess.** We took the 32 cores to be ours. For ten minutes the host took over half of their time, and the machine got 11 to 21.
-The tests of real servers passed through that. A drill has less slack, so fewer of them start while it lasts.
+Idle priority means nothing to the host, so that work took its share from the tests. `TestARunningServerOutlivesTheDeletionOfItsKeysFolder` then failed under the race detector, with a log that made a block in about 10 s.
+So that work pauses while the host is crowded, and fewer drills start. Its packages get 60 minutes, where some had 10 or 30. Nobody else has read these last changes.
 
 ## Still not dependable
 
