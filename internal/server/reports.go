@@ -55,13 +55,13 @@ type peerReports struct {
 	replica  *replica.Replica
 	interval time.Duration
 	latest   [federation.Size]struct {
-		asking sync.Mutex
-
 		mu     sync.Mutex
 		gaps   health.MissingTexts
 		build  string
 		logged int64 // see [peerReports.logged], when the peer was asked
 		fresh  bool
+
+		asked, kept int // the numbers of the last request, and of the one that brought this report
 
 		unanswered, unasked int // intervals in a row
 	}
@@ -111,8 +111,10 @@ func (r *peerReports) refresh(ctx context.Context, from int) {
 // ask asks a peer for its report once.
 func (r *peerReports) ask(ctx context.Context, from int) (answered bool) {
 	latest := &r.latest[from-1]
-	latest.asking.Lock() // or an older report could replace a newer
-	defer latest.asking.Unlock()
+	latest.mu.Lock()
+	latest.asked++
+	number := latest.asked
+	latest.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	logged := r.logged(from)
@@ -123,7 +125,9 @@ func (r *peerReports) ask(ctx context.Context, from int) (answered bool) {
 			gaps.Newest = append(gaps.Newest, archive.Gap{Round: g.Round, Post: int(g.Post), Reason: string(g.Reason)})
 		}
 		latest.mu.Lock()
-		latest.gaps, latest.build, latest.logged, latest.fresh, latest.unanswered = gaps, string(m.Version), logged, true, 0
+		if latest.unanswered = 0; number > latest.kept {
+			latest.gaps, latest.build, latest.logged, latest.fresh, latest.kept = gaps, string(m.Version), logged, true, number
+		}
 		latest.mu.Unlock()
 	}
 	return err == nil

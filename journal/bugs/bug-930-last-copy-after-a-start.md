@@ -20,3 +20,5 @@ One more request for each connection. The first `status` after a peer's withhold
 ## Test
 
 `TestStatusSaysWhatItHasNotChecked`, and rows of `TestAdvice` and `TestStatusNamesLastCopies`.
+
+The first fix held a mutex through each request. A wait for a mutex stops a virtual clock, so two scenarios with outages hung in CI. Requests are numbered instead.
