@@ -12,13 +12,22 @@ cpus() {
 booked=()
 book() { booked+=("$1 $(printf '%q ' "${@:2}")"); }
 
-# host_is_crowded SECONDS reports whether a virtual machine has lost a fifth of that last time to its neighbours.
+# host_is_crowded SECONDS reports whether, in that last time, a virtual machine's neighbours have taken
+# over a seventh of the time that it wanted.
 host_is_crowded() {
-	tail -n "$1" "$out/machine" | awk 'NR == 1 { then = $1; stolen = $4 } END { exit !(50 * ($4 - stolen) > ($1 - then) * (NF - 4)) }'
+	tail -n "$1" "$out/machine" | awk '
+		{ wanted = $1 / 10 * (NF - 4); for (i = 5; i <= NF; i++) wanted -= $i }
+		NR == 1 { before = wanted; stolen = $4 }
+		END { exit !(7 * ($4 - stolen) > wanted - before + 100) }'
 }
 
-# drills_can_wait says no once the queue, at 45 s a drill, would otherwise not have started by the 70th minute.
-drills_can_wait() { ((SECONDS + 45 * ${#booked[@]} < 70 * 60)) && host_is_crowded 15; }
+# drills_need_room reports whether the host is crowded, and the queue can afford to allow for that. At
+# 6 s for each core that is booked, it must be able to end by the 72nd minute.
+drills_need_room() {
+	local job left=0
+	for job in "${booked[@]}"; do left=$((left + 6 * ${job%% *})); done
+	((SECONDS + left < 72 * 60)) && host_is_crowded 30
+}
 
 # signal_all SIGNAL PROCESS signals a process, and all that it has started.
 signal_all() {
@@ -40,7 +49,8 @@ yield_to_tests() {
 }
 
 # run_booked CONDITION runs the queue. Whenever processors are free, it starts the first checks that fit.
-# While the condition holds, it starts none once half of them are booked.
+# While the condition holds, each gets twice as many. Those that this cannot help wait: the largest, and the
+# drills that hold their servers to a measured share of the processors.
 run_booked() {
 	local job need ended free mine later crowded
 	local -A running=() # each one's processors, by its process
@@ -51,7 +61,8 @@ run_booked() {
 		for job in "${booked[@]}"; do
 			need=${job%% *}
 			((need <= cores)) || need=$cores
-			if ((need > ${#free[@]} || crowded && 2 * ${#free[@]} <= cores)); then
+			((!crowded)) || need=$((2 * need))
+			if ((need > ${#free[@]})) || [[ $crowded == 1 && $job == *starve* ]]; then
 				later+=("$job")
 				continue
 			fi

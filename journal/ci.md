@@ -28,10 +28,21 @@ CI refused three changes in a row, each for other tests. Five groups of tests ra
 
 **A wrong guess.** We took the 32 cores to be ours. For ten minutes the host took over half of their time, and the machine got 11 to 21.
 Idle priority means nothing to the host, so that work took its share from the tests. `TestARunningServerOutlivesTheDeletionOfItsKeysFolder` then failed under the race detector, with a log that made a block in about 10 s.
-So that work pauses while the host is crowded, and fewer drills start. Its packages get 60 minutes, where some had 10 or 30. Nobody else has read these last changes.
+So that work pauses while the host is crowded. Its packages get 60 minutes, where some had 10 or 30.
+
+Starting fewer drills did not help, because the host took much the same share of each core. While it took from a quarter to a half, three drills failed:
+
+| drill | cores | what broke |
+| --- | --- | --- |
+| *surge* | 16, full for 55 s | Its swarms ran 28 s late. One round lacked 1,613 clients, and three aborted |
+| *starve* | 6 | One round aborted, since the log was slow and callers queued |
+| *starved* | 7 | One client had no receipt in one round |
+
+No post was lost. So the largest drills book 22 or 24 cores. On a crowded host they wait, as do those with a quota, and the others get twice their cores. Nobody else has read these last changes.
 
 ## Still not dependable
 
+- A host that becomes crowded in the middle of a drill can still fail it. We did not excuse such runs, or play them again.
 - *floods* keeps [a limit that leaves no room](flaky-tests.md#drills).
 - The step `mutate` still gives a test five runs in which to fail. It prints `UNSTEADY` for each that needs a second, so that those can be mended and the repeats removed.
 - `TestAServerAsksAfterTheQuestion` failed once, on three crowded cores at a load of over 280. The cause is unknown.
