@@ -26,8 +26,13 @@ host_is_crowded() {
 drills_need_room() {
 	local job left=0
 	for job in "${booked[@]}"; do left=$((left + 6 * ${job%% *})); done
-	((SECONDS + left < 72 * 60)) && host_is_crowded 30
+	((SECONDS + left < 72 * 60)) || return 1
+	((${#running[@]})) || keep_busy 3 # an idle machine cannot tell
+	host_is_crowded 30
 }
+
+# keep_busy SECONDS spins on half of the processors.
+keep_busy() { seq $(((cores + 1) / 2)) | xargs -P 0 -I {} timeout "$1" sh -c 'while :; do :; done' || true; }
 
 # signal_all SIGNAL PROCESS signals a process, and all that it has started.
 signal_all() {
