@@ -40,6 +40,9 @@ Starting fewer drills did not help, because the host took much the same share of
 
 No post was lost. So the largest drills book 22 or 24 cores. On a crowded host they wait, as do those with a quota, and the others get twice their cores. Nobody else has read these last changes.
 
+That is not always enough. With 16 cores each, and about 60% of their time taken, *traitors-whole* and *treason* each had a round take over two periods as their flood began.
+*Treason* then passed at 53e2710c and with the later fixes, side by side, with slowest rounds of 4.2 and 4.4 s. So those fixes are probably not the cause.
+
 ## Still not dependable
 
 - A host that becomes crowded in the middle of a drill can still fail it. We did not excuse such runs, or play them again.
