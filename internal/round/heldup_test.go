@@ -104,3 +104,14 @@ func TestAQueueThatLetsFewThroughThinsNoRound(t *testing.T) {
 		}
 	})
 }
+
+// The members drop a packet of their own handshakes, and two of them send no upload. Nobody waits behind them.
+// The fronts report just what they would of a real queue.
+func TestMembersWhoPretendToBeHeldUpAbortNoRound(t *testing.T) {
+	knownbug.Mark(t, "feigned-queue")
+	withServer(t, "", func(s *testServer) {
+		if got := (queue{members: 5000, each: 1, last: time.Second}).vote(s); got != closeVote {
+			s.T.Errorf("it voted %#v", got)
+		}
+	})
+}

@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/record"
@@ -43,5 +46,51 @@ func TestASourceThatIsKeptOutForLongIsAskedBeforeItsPostGoes(t *testing.T) {
 		source.undecided = false
 		w.awaitRound(n + 6)
 		w.require(w.published[text], "promise 2: the post does not go on its owner's word")
+	})
+}
+
+// Two censors try to keep a quarter of the crowd out, beside a third faulty server. They let one more client in
+// every second round. The text shows that the post was written before round 4. So its sender is among
+// those who are in its round, and were in none that was published since.
+func TestACrowdThatGrowsSlowlyDoesNotPointToAnOldPostsSender(t *testing.T) {
+	slowtest.Mark(t)
+	t.Run("the third server gets no batch", func(t *testing.T) { countSuspects(t, (*testCluster).censorBesideLostBatches) })
+	t.Run("it can open no packet", func(t *testing.T) {
+		knownbug.Mark(t, "growing-crowd")
+		countSuspects(t, func(w *testCluster) {
+			w.servers[4].noClients, w.servers[4].noUploads = true, true
+			w.spoilPackets(func(to int, _ uint64, _ uint32) bool { return to == 5 })
+		})
+	})
+}
+
+func countSuspects(t *testing.T, thirdFault func(*testCluster)) {
+	const text, crowd, minCrowd = "written before round 4", 8, 4
+	playQuiet(t, "", federation.Factored, crowd, minCrowd, func(w *testCluster) {
+		source, keptOut := w.clients[0], uint32(crowd/4)
+		thirdFault(w)
+		w.dealAgain(w.clients[:keptOut]...)
+		w.leaveOut(func(client uint32) bool { return client <= keptOut })
+		must.Get(0, source.run.outbox.Add(1, text, outbox.Guards{Crowd: outbox.AnyCrowd, NoWait: true}, source.time().Wall.Add(-period)))
+
+		cleared := map[uint32]bool{}
+		for n := 4; ; n++ {
+			w.require(n < outbox.MaxMissed, "promise 2: the post is not published")
+			v := w.awaitRound(n)
+			suspects := slices.DeleteFunc(slices.Concat(w.rounds[n].Buckets...), func(m submission.Ref) bool {
+				_, contributor := submission.ContributorOf(m.Client)
+				return contributor || cleared[m.Client]
+			})
+			if w.published[text] {
+				w.require(len(suspects) >= minCrowd, "promise 4: round %d has %d members, but only %d can have sent the post", n, v.Participants, len(suspects))
+				return
+			}
+			for _, m := range suspects {
+				cleared[m.Client] = v.Outcome == record.Published
+			}
+			if n%2 == 1 && keptOut > 0 {
+				keptOut--
+			}
+		}
 	})
 }
