@@ -16,7 +16,7 @@ Two tests were weaker without need, and are strict again. Others are weaker beca
 | --- | --- | --- |
 | The drill's keeper gives the word | It refuses while a missing server is well, so seven that restart together get none. But it gives the word for `lost` and `snapshot` with all seven there, and the history does not record a word. A server that asks needlessly for those would pass a drill. | `TestWhenAStartingServerMaySign`, `TestAServerThatWasAwayDuringRebuildsNeedsNoWord` |
 | The drill's members, the power cuts' clients and the simulation's clients send a `Missed` post again | None checks that 20 rounds were missed. A client that asks too soon would pass. Other reasons still fail a drill. | `TestAPostIsKeptOnceItsClientHasMissedTwentyRounds`, `TestOnlyPublishedRoundsThatAPostHasWaitedThroughCountAsMissed` |
-| `TestACrowdThatGrowsSlowlyDoesNotPointToAnOldPostsSender` is replaced | The new test checks the question after 20 rounds, and not the number of suspects. A shorter attack still works. | It is in the README's limits. The old test failed, under a mark. |
+| `TestACrowdThatGrowsSlowlyDoesNotPointToAnOldPostsSender` is replaced | The new test checks the question after 20 rounds, and not the number of suspects. A shorter attack still works. | It is in the README's limits. The old test failed, under a mark. It has since been [brought back](bugs/bug-225-growing-crowd.md#test). |
 | CI's race step has the simulation's random schedules, and not its scripts | A race that only a script reaches is no longer looked for. The scheduler runs one task at a time, so only goroutines inside a task could have one. `.ci/run race` alone now leaves out the client: that is in `virtual_races`. | The server's tests have voiding and both kinds of table, with real goroutines. |
 | `TestDemoFromPostToMirror` | An altered round may now be called `cannot be checked`. Its hostile text goes past `post`. | The command must still fail, and say not to rely on the round. |
 | `FuzzParseInvitation`, `FuzzPlain` | They allow text round an invitation, and direction marks in right-to-left text. | Those are the new rules. |

@@ -30,4 +30,5 @@ Nothing was changed for this bug.
 
 ## Test
 
-`TestACrowdThatGrowsSlowlyDoesNotPointToAnOldPostsSender` is marked.
+`TestACrowdThatGrowsSlowlyDoesNotPointToAnOldPostsSender` counts the suspects, and wants at least the minimum crowd. It was once replaced by a test that counts none, and is back with the same numbers.
+It passes beside a third server that gets no batch, since that server now knows it. Beside one that can open no packet, it leaves 1 suspect of 8. That case is marked `growing-crowd`.

@@ -50,7 +50,7 @@ We first starved the fronts of CPU beside busy loops, and took the small rounds 
 
 ## Cost
 
-Members can pretend to be held up. Over 4,096, who are also over an eighth of the crowd, can abort any round that they choose. No server can tell them from a real queue.
+Members can pretend to be held up. Over 4,096, who are also over an eighth of the crowd, can abort any round that they choose. No server can tell them from a real queue. That is [bug 1030](bug-1030-feigned-queue.md).
 
 ## What is left
 
