@@ -38,17 +38,30 @@ func (r *Reader) url(source int) string {
 func (r *Reader) refreshAddresses(ctx context.Context, failed int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.failedAt[failed] = time.Now()
-	if r.urls != nil || time.Since(r.refreshedFor[failed]) < refreshInterval && !r.losingTouch() {
+	if r.urls != nil {
+		return
+	}
+	r.newFailure = r.newFailure || r.answering[failed]
+	r.failedAt[failed], r.answering[failed] = time.Now(), false
+	if time.Since(r.refreshedFor[failed]) < refreshInterval && !r.losingTouch() {
 		return
 	}
 	r.refreshedFor[failed] = time.Now()
 	if time.Since(r.lastRefresh) < refreshMinGap {
 		return
 	}
-	r.lastRefresh = time.Now()
+	r.lastRefresh, r.newFailure = time.Now(), false
 	for source := range r.sources {
 		go r.learnFrom(ctx, r.url(source))
+	}
+}
+
+// noteAnswer makes a source's next failure a new one.
+func (r *Reader) noteAnswer(source int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.urls == nil {
+		r.answering[source] = true
 	}
 }
 
@@ -78,8 +91,8 @@ func (r *Reader) mayLookFor(source int) bool {
 	return true
 }
 
-// losingTouch reports whether more servers fail than can be faulty, one is left to ask, and the last
-// refresh is not recent. They may have moved since an outage used up their refreshes. The caller holds mu.
+// losingTouch reports whether more servers fail than can be faulty, and either one has just begun to, or one is left
+// to ask and the last refresh is not recent. They may have moved since an outage used up their refreshes. The caller holds mu.
 func (r *Reader) losingTouch() bool {
 	failing := 0
 	for _, at := range r.failedAt {
@@ -87,7 +100,7 @@ func (r *Reader) losingTouch() bool {
 			failing++
 		}
 	}
-	return federation.Faulty < failing && failing < federation.Size && time.Since(r.lastRefresh) >= hurriedInterval
+	return federation.Faulty < failing && (r.newFailure || failing < federation.Size && time.Since(r.lastRefresh) >= hurriedInterval)
 }
 
 // learnFrom takes what is new in one server's or mirror's copy of the federation's file.

@@ -16,7 +16,6 @@ import (
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 )
 
@@ -105,7 +104,6 @@ func TestAReaderFollowsServersThatMoveQuicklyOnceAnOutageIsOver(t *testing.T) {
 }
 
 func TestAReaderFollowsServersThatAllMoveAsAnOutageEnds(t *testing.T) {
-	knownbug.Mark(t, "lost-movers")
 	moveAfterOutage(t, 31, 32, 33, 34, 35, 36, 37)
 }
 
@@ -163,6 +161,18 @@ func TestAReaderHurriesOnlyWhileThreeServersFail(t *testing.T) {
 			if asked.Load() != want {
 				t.Errorf("with %d down, it asked %d times, want %d", down, asked.Load(), want)
 			}
+		}
+	})
+}
+
+func TestAReaderOutlastsMoreThanSevenMirrorsThatFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := bulletin.NewReader(newTestServers(t, 1).log.Federation.Federation, slices.Repeat([]string{"http://mirror.example"}, 8)...)
+		r.Transport = transport(func(*http.Request) (*http.Response, error) { return nil, errors.New("refused") })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := r.Wait(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
+			t.Error(err)
 		}
 	})
 }

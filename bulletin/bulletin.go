@@ -78,6 +78,8 @@ type Reader struct {
 
 	mu           sync.Mutex
 	lastRefresh  time.Time
+	newFailure   bool                       // since then, a server that was answering has failed
+	answering    [federation.Size]bool      // each server's last reply was no failure
 	failedAt     [federation.Size]time.Time // when each server last failed
 	lookedFor    [federation.Size]time.Time // when each server was last looked for, because a text was missing
 	refreshedFor [federation.Size]time.Time // when each server's failure last asked for a refresh of the addresses
@@ -238,6 +240,9 @@ func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Rou
 			queue, inFlight = append(queue, a.source), inFlight-1
 			if !req.wait {
 				replied[a.source], retryAt[a.source] = true, time.Now().Add(reaskDelay)
+			}
+			if a.err == nil || errors.Is(a.err, ErrNotPublished) {
+				r.noteAnswer(a.source)
 			}
 			switch {
 			case a.err == nil:

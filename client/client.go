@@ -142,6 +142,7 @@ type Client struct {
 	buildCutOff time.Time    // of the next round that will be built; zero if none is known
 	buildRound  uint64       // that round
 	withdrawn   []uint64     // the posts in the queue that have had their Withdrawn event
+	releases    []*release   // that the folder lacks
 	autosaveErr error
 	built       [2]builtRound // the last rounds built, by round modulo 2
 	graceFrom   time.Time     // the last start or wake

@@ -22,7 +22,7 @@ const (
 	Published Kind = "published" // it is in the co-signed record of Round
 	Retry     Kind = "retry"     // it is not in that record, for the reason Why, and will go again
 	Kept      Kind = "kept"      // for the reason Why, it waits for Client.SendAgain or Client.Cancel
-	Released  Kind = "released"  // it will go again; until the next round's write, a crash leaves it kept
+	Released  Kind = "released"  // it will go again; while Waiting.Releasing, a crash leaves it kept
 	Withdrawn Kind = "withdrawn" // the folder says that it goes in no further round; only with Config.Autosave
 	Cancelled Kind = "cancelled" // it is gone from the folder, and was never published
 )

@@ -223,6 +223,7 @@ func CheckPassphrase(passphrase string) error {
 
 // SetPassphrase locks a folder with a new passphrase, or unlocks the folder for good if next is empty.
 // The outbox gets a new key too. No client may be running in the folder, and one that was opened before must be opened again.
+// If only the outbox's key could not be changed, the error says so. The folder then has the new passphrase, and [Open] tries again.
 func SetPassphrase(f Folder, current, next string) error {
 	if err := CheckPassphrase(next); err != nil {
 		return err
@@ -238,7 +239,10 @@ func SetPassphrase(f Folder, current, next string) error {
 	if err := f.WriteFile(folder.IdentityFile, id.Seal(next)); err != nil {
 		return err
 	}
-	finishRekeying(f, id, next) // the passphrase has changed either way, and Open tries again
+	if err := finishRekeying(f, id, next); err != nil {
+		return fmt.Errorf("the new passphrase is set, but older copies of the folder's files may still open its posts (%w): "+
+			"make room on the disk, and lock the folder again, with the new passphrase as the present one", err)
+	}
 	return nil
 }
 

@@ -152,6 +152,7 @@ func (c *Client) SendAgain(id PostID) error {
 	if err := c.state.Outbox.Release(uint64(id), time.Now()); err != nil {
 		return err
 	}
+	c.releases = append(c.releases, &release{id})
 	c.events.add(Event{Kind: Released, Post: id})
 	return nil
 }
@@ -166,6 +167,7 @@ type Waiting struct {
 	Kept       Reason // unless this is zero, it waits for SendAgain or Cancel
 	Found      bool   // it was waiting at the last start or wake, and [Status.GraceUntil] is still to come
 	Saved      bool   // it is in the last round for which the client has receipts
+	Releasing  bool   // SendAgain has been called, but the folder still says that it is kept
 }
 
 // Waiting returns the queue, oldest first. Look at it after [Open]: a post that an earlier run
@@ -181,7 +183,8 @@ func (c *Client) waiting() (queue []Waiting) {
 	for _, p := range c.state.Outbox.Posts() {
 		found := inGrace && p.Found() && !p.Sent()
 		saved := p.IsIn(slices.Max(c.state.Receipted[:]))
-		queue = append(queue, Waiting{PostID(p.ID), p.Post().Text, p.Guards(), p.Sent(), p.Cancelling(), p.Kept(), found, saved})
+		releasing := slices.ContainsFunc(c.releases, func(r *release) bool { return r.post == PostID(p.ID) })
+		queue = append(queue, Waiting{PostID(p.ID), p.Post().Text, p.Guards(), p.Sent(), p.Cancelling(), p.Kept(), found, saved, releasing})
 	}
 	for _, e := range c.unsaved {
 		if e.Kind == Cancelled {
@@ -372,7 +375,7 @@ func (q *queue) settle(res session.Result) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.state.Settled, q.state.Adrift = max(q.state.Settled, r.Number+1), false
+	q.state.Settled, q.state.Adrift = max(q.state.Settled, r.Number+1), res.Adrift
 	q.events.add(Event{Kind: Verified, Round: r.Number, Record: r, Skipped: skipped})
 	for _, id := range q.state.Outbox.Count(r.Number, res.Missed, res.Age, time.Now()) {
 		q.events.add(Event{Kind: Kept, Post: PostID(id), Reason: Missed, Why: Missed.Why()})

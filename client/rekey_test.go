@@ -41,7 +41,9 @@ func TestNoOutboxOpensAcrossAChangeOfPassphrase(t *testing.T) {
 			w.until(2, 0.9)
 			w.kill()
 			oldIdentity, oldOutbox := files("")
-			must.Get(0, client.SetPassphrase(&fillingFolder{w.folder, writes}, "", passphrase))
+			if err := client.SetPassphrase(&fillingFolder{w.folder, writes}, "", passphrase); (err == nil) != (writes == 3) {
+				t.Errorf("after %d of its 3 writes, it returns %v", writes, err)
+			}
 			for range 2 {
 				if queue := must.Get(client.Open(client.Config{Folder: w.folder, Passphrase: passphrase})).Waiting(); len(queue) != 1 || queue[0].Kept != 0 {
 					t.Errorf("after %d writes the queue is %+v", writes, queue)

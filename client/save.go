@@ -31,8 +31,12 @@ type outboxWrite struct {
 	hasChanges bool // the file says that the folder has changes
 	outdated   bool // a round has been recalled since, which the changes cannot say
 
-	added int // posts added since the write began
+	added      int                  // posts added since the write began
+	releasable [outbox.Slots]uint64 // the posts whose release the changes can save
 }
+
+// A release is a call of [Client.SendAgain].
+type release struct{ post PostID }
 
 func (c *Client) write(name string, file []byte) error {
 	if err := c.folder.WriteFile(name, file); errors.Is(err, ErrFolderGone) {
@@ -56,7 +60,8 @@ func (c *Client) save() error {
 		}
 	}
 	file, included := c.id.SealState(c.state), len(c.unsaved)
-	c.lastWrite = &outboxWrite{startedAt: time.Now(), hasChanges: c.state.HasChanges}
+	released := slices.Clone(c.releases)
+	c.lastWrite = &outboxWrite{startedAt: time.Now(), hasChanges: c.state.HasChanges, releasable: c.state.Outbox.Releasable()}
 	c.mu.Unlock()
 
 	if err := c.write(folder.OutboxFile, file); err != nil {
@@ -69,6 +74,7 @@ func (c *Client) save() error {
 		c.events.add(e)
 	}
 	c.unsaved = c.unsaved[included:]
+	c.releases = slices.DeleteFunc(c.releases, func(r *release) bool { return slices.Contains(released, r) })
 	if c.autosaves {
 		c.lastWrite.file = file
 	}
@@ -125,7 +131,7 @@ func (c *Client) saveChanges() error {
 	}
 	withdrawn := c.withdraw(time.Now())
 	changes, queued := c.state.Outbox.Changes(base.added)
-	receipt := c.state.LastReceipt()
+	receipt, released := c.state.LastReceipt(), slices.Clone(c.releases)
 	c.mu.Unlock()
 
 	if err := c.write(folder.ChangesFile, c.id.SealChanges(base.file, changes, receipt)); err != nil {
@@ -144,6 +150,9 @@ func (c *Client) saveChanges() error {
 	defer c.mu.Unlock()
 	if c.lastWrite == base { // or else the later write reports
 		c.reportChanges(queued, withdrawn)
+		c.releases = slices.DeleteFunc(c.releases, func(r *release) bool {
+			return slices.Contains(released, r) && slices.Contains(base.releasable[:], uint64(r.post))
+		})
 	}
 	return nil
 }

@@ -111,3 +111,5 @@ A model that wrote none of them read every changed test. It found these weaker, 
 | The lists of checks | Four checks had been rewritten so that the search missed them |
 
 The search also misses the limit on a peer's connections, which was not restored. `TestAPeerKeepsOnlyItsNewestConnections` tests it, in place of `TestAPeerGetsOnlySoManyConnections`.
+
+`TestNoOutboxOpensAcrossAChangeOfPassphrase` asked for success from a change that was cut short, which was [bug 1052](bugs/bug-1052-lock-before-the-new-key.md). It now asks for an error, and checks the rest as before.

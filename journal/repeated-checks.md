@@ -377,12 +377,9 @@ P26, P28, P66 and P117 broke, by bugs 866 to 868 and 885. P30 broke by `era-gap`
 
 The testers of that commit, and of the fixes after it, left these leads. Unless it says so, each is from reading.
 
-- After a real copy of a folder, one liar may make its client keep its posts again and again, and choose the header that it follows (`copyFinder.onStatus`).
 - `upgrade.TakeOver` erases the old log without comparing histories. A server that is given a later `federation.toml` by hand compares none either.
 - An empty permit from an older `init` counts for any key. A failure to overwrite old roots is not reported.
-- If a clock stands still after a post was written offline, missed rounds can go uncounted.
 - A mirror whose list is restored with an old lifting lifts a later withholding.
-- `lock` reports success though the outbox's new key may wait for the next start.
 - Statuses to an expired member clear a round, but carry no new keys.
 - Seen twice: a server that restarts on a full disk, with a withholding not yet applied, exits.
-- Seen once each: `invite --qr` replaces a picture; five emptied disks stayed `repairing` through the next long round; `post` on a removed client waits on.
+- Seen once each: `invite --qr` replaces a picture; five emptied disks stayed `repairing` through the next long round.

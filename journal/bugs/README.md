@@ -300,10 +300,10 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [882](bug-882-desk-late-text.md) | Bug 882: a text that reaches the desk late is never new (open) |
 | [883](bug-883-desk-words.md) | Bug 883: the desk misses some words as they are written (open) |
 | [885](bug-885-old-number.md) | A returning member makes its header with its old number (open) |
-| [886](bug-886-forgotten-release.md) | "Send it again" is forgotten if the tab closes within a minute (open) |
+| [886](bug-886-forgotten-release.md) | "Send it again" was forgotten if the tab closed within a minute |
 | [887](bug-887-stopped-extension.md) | Lock left an extension's client stopped if its window closed |
 | [888](bug-888-unseen-fronts.md) | Status says "All is well" beside two peers whose fronts have failed (open) |
-| [890](bug-890-adrift-in-a-stall.md) | A client that is adrift is not told of its post during a stall (open) |
+| [890](bug-890-adrift-in-a-stall.md) | A client that was adrift was not told of its post during a stall |
 | [891](bug-891-lowered-guards-outlive-draft.md) | Guards that were lowered for one draft stayed off for the next |
 | [892](bug-892-ousted-client-removes-address.md) | A client that had lost its folder removed its successor's address |
 | [893](bug-893-short-newcomer-wait.md) | A newcomer's wait could be half of what the guide says |
@@ -354,3 +354,8 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [992](bug-992-fence-lost-in-a-move.md) | A voter that moves loses its fence (open) |
 | [993](bug-993-same-number-new-protocol.md) | A new protocol had the last release's number |
 | [1030](bug-1030-feigned-queue.md) | Members who feign a queue abort any round (open) |
+| [1050](bug-1050-copy-found-again.md) | One liar could have a copy found again and again |
+| [1051](bug-1051-clock-stood-still.md) | A clock that stood still left missed rounds uncounted |
+| [1052](bug-1052-lock-before-the-new-key.md) | `lock` reported success before the outbox had its new key |
+| [1053](bug-1053-post-on-a-removed-client.md) | `post` waited for ever on a removed client |
+| [1054](bug-1054-lost-movers.md) | A reader lost servers that all moved just after an outage |

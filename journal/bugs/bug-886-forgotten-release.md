@@ -1,20 +1,13 @@
-# "Send it again" is forgotten if the tab closes within a minute
+# "Send it again" was forgotten if the tab closed within a minute
 
-Not mended: `forgotten-release`.
+**Found by** a model that wrote none of the code. It pressed "Send it again" in a visit to a long round. The page said "You may leave", and the tab was closed ten seconds later. At the next visit the post was kept again.
 
-## How it showed
+**Cause.** The changes held only each older post's ID and Cancel. So only the snapshot, every 60 s, saved a release. `State.Unsaved` was false meanwhile, so the page did not warn.
 
-A model that wrote none of the code pressed "Send it again" in a visit to a long round. The page said "You may leave", and the tab was closed ten seconds later. At the next visit the post was kept again.
+**Fix.** The word that holds a Cancel now holds a release too, so the file keeps its size. Until a release is in the folder, the post is `Releasing`, and a tab asks before it closes.
 
-## Cause
+**What failed.** The changes can release only a post that the snapshot has as kept. We tried a snapshot after each record that could leave a post kept. `TestAutosavingKeepsTimeWhateverTheNetworkDoes` refused the extra write.
 
-`Outbox.Changes` holds only each older post's ID and Cancel. So only the snapshot, every 60 s, saves a release. `State.Unsaved` is false meanwhile, so the page does not warn.
+**Cost.** No write is added. A post that was kept since the last snapshot, or has no salt, still takes up to a minute. It counts as unsaved for that long.
 
-## The fix to try
-
-None has been tried, for lack of time. Put each slot's release in the changes, with its time and any new salt, and count it as unsaved until they are written. That is a new format, of fixed size, with a migration.
-An early snapshot will not do: no write may depend on a post.
-
-## Test
-
-`TestTheChangesSaveARelease`, which is marked. It covers the outbox, and not the page's words.
+**Tests.** `TestTheChangesSaveARelease` failed before the fix. `TestSendingAgainOutlastsACrashOnceItIsCalledSaved` plays both cases with a whole client.

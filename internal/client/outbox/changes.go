@@ -20,6 +20,40 @@ const (
 	listSize = Slots * (8 + 8)
 )
 
+// The list has each post's ID and one word. That is its time of cancelling, unless it has the bit isFree.
+// Then the post is neither cancelled nor kept, and the other bits are as its last release, if any, left it.
+const (
+	isFree    = 1 << 63
+	placedBit = 62
+	timeMask  = 1<<placedBit - 1
+)
+
+func (p *Post) listed() uint64 {
+	free := -uint64(lessOrEqual(1, p.ID) & equal(p.cancelledAt|uint64(p.kept), 0))
+	return p.cancelledAt | (isFree|uint64(p.placed)<<placedBit|p.writtenAt&timeMask)&free
+}
+
+func (p *Post) applyListed(word uint64) {
+	if word&isFree == 0 {
+		p.cancelledAt = word
+	} else if p.releasable() == 1 {
+		p.release(word&timeMask, uint8(word>>placedBit&1))
+	}
+}
+
+// Releasable returns the IDs of the posts whose release can be saved by the changes to a snapshot that is taken
+// now, with zeros for the other slots. The changes have no room for a new salt.
+func (o *Outbox) Releasable() (ids [Slots]uint64) {
+	for i := range o.slots {
+		ids[i] = o.slots[i].ID & -uint64(o.slots[i].releasable())
+	}
+	return ids
+}
+
+func (p *Post) releasable() int {
+	return p.atRest() & lessOrEqual(1, uint64(p.kept)) & lessOrEqual(1, p.salt[0]|p.salt[1])
+}
+
 // Withdraw keeps each post that was cancelled before cutOff out of every later round. It returns
 // the IDs of those posts, with zeros for the other slots. cutOff is the cut-off of the client's
 // next round, which must still take a post that was cancelled after cutOff.
@@ -37,7 +71,7 @@ func (o *Outbox) Withdraw(cutOff, now time.Time) (ids [Slots]uint64) {
 // many posts have come since that snapshot, which must be later than the last Sweep. Only the
 // oldest NewSlots of those posts fit. ids has their IDs, padded with zeros.
 //
-// The changes never say that a post was sent. Only a snapshot does.
+// The changes never say that a post was sent, or that it is kept. Only a snapshot does.
 func (o *Outbox) Changes(added int) (changes []byte, ids [NewSlots]uint64) {
 	first := -added
 	for i := range o.slots {
@@ -54,7 +88,7 @@ func (o *Outbox) Changes(added int) (changes []byte, ids [NewSlots]uint64) {
 	}
 	for i := range o.slots {
 		b.AddUint64(o.slots[i].ID)
-		b.AddUint64(o.slots[i].cancelledAt)
+		b.AddUint64(o.slots[i].listed())
 	}
 	return b.BytesOrPanic(), ids
 }
@@ -75,10 +109,10 @@ func (o *Outbox) Apply(changes []byte) error {
 	}
 	var slots [Slots]Post
 	queue := slots[:0]
-	for id, cancelled := uint64(0), uint64(0); s.ReadUint64(&id) && s.ReadUint64(&cancelled) && id != 0; {
+	for id, word := uint64(0), uint64(0); s.ReadUint64(&id) && s.ReadUint64(&word) && id != 0; {
 		// A new post that did not fit is unknown, and was never reported as saved.
 		if i := slices.IndexFunc(known, func(p Post) bool { return p.ID == id }); i >= 0 {
-			known[i].cancelledAt = cancelled
+			known[i].applyListed(word)
 			queue = append(queue, known[i])
 		}
 	}

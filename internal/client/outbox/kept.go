@@ -85,8 +85,7 @@ func (o *Outbox) Release(id uint64, now time.Time) error {
 			if p.Kept() == 0 {
 				return ErrNotKept
 			}
-			p.kept, p.found, p.writtenAt = 0, 0, milliseconds(now)
-			p.missed, p.missedTime, p.placed = 0, 0, o.isPresent(now)
+			p.release(milliseconds(now), o.isPresent(now))
 			if p.salt == [2]uint64{} { // it is from before salts, and servers may have seen one of its nonces
 				p.salt = newSalt()
 			}
@@ -94,4 +93,9 @@ func (o *Outbox) Release(id uint64, now time.Time) error {
 		}
 	}
 	return ErrNoSuchPost
+}
+
+func (p *Post) release(at uint64, placed uint8) {
+	p.kept, p.found, p.writtenAt = 0, 0, at
+	p.missed, p.missedTime, p.placed = 0, 0, placed
 }

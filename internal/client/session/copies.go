@@ -33,6 +33,8 @@ type copyFinder struct {
 
 	// named is the admission in each server's latest Status. Unlike the reports, it outlasts a visit.
 	named perServer[submission.Admission]
+	// keptFor is named, as it was when the posts were last kept. Those reports do not count again.
+	keptFor perServer[submission.Admission]
 
 	// afterAborts is the round after a run of unopened rounds that the client has not used.
 	afterAborts uint64
@@ -57,9 +59,10 @@ func (c *copyFinder) onStatus(l *Link) {
 	if len(foreign) >= MinAgreeing {
 		// The earliest is no later than an honest server's, so liars cannot excuse a copy that is yet to come.
 		found := slices.MinFunc(foreign, func(a, b submission.Admission) int { return cmp.Compare(a.Round, b.Round) })
-		c.keptTo = found.Round + 1
+		c.keptTo, c.keptFor = found.Round+1, c.named
 		c.dealer.onCopyFound()
-		c.queue.CopyFound(found.Header)
+		agreed, _, _ := c.admissionTo(found.Round) // or a liar would choose the header
+		c.queue.CopyFound(agreed.Header)
 	}
 }
 
@@ -126,7 +129,7 @@ func (c *copyFinder) hasWaited() bool { return c.clock.due(c.notBefore) }
 // reportsCopy reports whether a server names an admission that was not this folder's, and for which no posts have been kept.
 func (c *copyFinder) reportsCopy(p *peer) bool {
 	report := *c.reports.of(p)
-	if report == nil || report.Last.Round < max(c.keptTo, 1) || *c.earlier.of(p) {
+	if report == nil || report.Last.Round < max(c.keptTo, 1) || report.Last == *c.keptFor.of(p) || *c.earlier.of(p) {
 		return false
 	}
 	own := c.own[report.Last.Round%2]

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -57,9 +59,6 @@ func TestAClientThatIsAdriftAsksTheTimeBeforeItLooksBack(t *testing.T) {
 func TestAClientAsksAStalledServerForItsOwnRound(t *testing.T) {
 	for name, adrift := range map[string]bool{"in touch": false, "adrift": true} {
 		t.Run(name, func(t *testing.T) {
-			if adrift {
-				knownbug.Mark(t, "adrift-in-a-stall")
-			}
 			s := start()
 			s.unused = 3
 			s.Session = New(Config{Federation: s.fed, Confirmed: true, Network: s, Queue: s, Resume: 2, Adrift: adrift}, s.time)
@@ -70,5 +69,54 @@ func TestAClientAsksAStalledServerForItsOwnRound(t *testing.T) {
 				t.Error("it asked for no record")
 			}
 		})
+	}
+}
+
+// A countingQueue counts missed rounds as a client does.
+type countingQueue struct {
+	*testSession
+	box  outbox.Outbox
+	last Result
+}
+
+func (q *countingQueue) Settle(res Result) {
+	q.last = res
+	q.box.Count(res.Record.Number, res.Missed, res.Age, q.time.Wall)
+}
+
+// A post is written offline. The machine is then off for 30 rounds, and its clock goes on from where it stopped.
+func TestAClockThatStoodStillExcusesNoRound(t *testing.T) {
+	for _, confirmed := range []bool{false, true} {
+		s := start()
+		q := &countingQueue{testSession: s}
+		q.box.UseRules(s.fed)
+		must.Get(0, q.box.Add(1, "x", outbox.Guards{}, s.time.Wall.Add(-time.Second)))
+		s.follower.queue, s.clockSync.confirmed, s.clock.offset = q, confirmed, 30*period
+		for range 29 {
+			s.publish(period)
+		}
+		r := s.log.Record("a")
+		r.Closed = s.time.Wall.Add(30 * period)
+		m := update.NewSource(s.fed, s.log.Add(r), true).Message(nil, wire.Posts)
+		s.follower.settle(s.servers.entry, m, must.Get(update.Verify(s.fed, m, nil)), nil)
+		if q.box.Posts()[0].Kept() != outbox.Missed {
+			t.Errorf("with the clock confirmed: %v, the post is not kept", confirmed)
+		}
+	}
+}
+
+func TestItsOwnRoundLeavesAClientAdrift(t *testing.T) {
+	s := start()
+	s.unused = 3
+	q := &countingQueue{testSession: s}
+	s.Session = New(Config{Federation: s.fed, Confirmed: true, Reads: true, Network: s, Queue: q, Resume: 2, Adrift: true}, s.time)
+	s.step(Event{})
+	status := s.status(true)
+	status.Next = 100
+	s.fromFirst(status)
+	s.fromFirst(s.publish(period))
+	last := *s.follower.lastFollow.of(s.servers.entry)
+	if last == nil || last.From != 2 || !last.Once || !q.last.Adrift || !s.follower.isAdrift() {
+		t.Errorf("it last asked for %+v, and settled with %+v", last, q.last)
 	}
 }

@@ -26,7 +26,7 @@ type Queue interface {
 	// Settle hands over the result of each round that the client follows.
 	Settle(Result)
 	// CopyFound says that another copy of the folder has taken part. It may have published any post
-	// that is now waiting. The next header follows the copy's, which has that name.
+	// that is now waiting. The next header follows the copy's, which has that name. It follows none if the name is zero.
 	CopyFound(submission.Name)
 	// Yield uses up the round of an admission that the folder did not make, and lets the next header follow
 	// that one. Unless it is the lost outbox's, it may hold any post that is now waiting.
@@ -45,6 +45,9 @@ type Result struct {
 	Missed bool   // the round was published or looked back on, and the client has no receipt for it
 	Why    string // why a post would be missing
 
-	// Age is how long ago the round closed. It is zero unless three servers have confirmed the clock.
+	// Age is how long ago the round closed, at the least. It is not positive unless three servers have confirmed
+	// the clock, and is negative if the machine's clock has yet to reach that time.
 	Age time.Duration
+	// Adrift means that the client has still to date the rounds after this one.
+	Adrift bool
 }

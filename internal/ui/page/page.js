@@ -25,7 +25,7 @@ async function callAPI(target, body) {
   return answer;
 }
 
-// order posts or cancels.
+// order posts, sends again or cancels.
 async function order(target, body) {
   ordersOut++;
   try {
@@ -169,7 +169,7 @@ async function publish() {
 
 // One slip of a finger must not identify anyone, so this asks first.
 function sendAgain(item) {
-  if (confirm(say("mine.sure"))) callAPI("again", item.dataset.id).catch(() => {});
+  if (confirm(say("mine.sure"))) order("again", item.dataset.id).catch(() => {});
 }
 
 // A post's text goes once it has ended, so its entry needs a name. A number or a time would say more than these random letters.

@@ -40,6 +40,9 @@ var ErrCancelled = errors.New("the post was cancelled, and will never be publish
 // ErrKept is returned for a post that is not out, and waits for its owner's word.
 var ErrKept = errors.New("the post is kept until you decide: send it again or erase it, on your page or with lanternwall post --kept")
 
+var errOutForGood = errors.New("the post is not published, and this client can never send it: " +
+	"erase it with lanternwall post --cancel, and join again in a new folder")
+
 // Post hands over a text, and returns nil once the text is published. It talks only to the client
 // in r.Dir.
 func Post(ctx context.Context, r Request) error {
@@ -259,6 +262,10 @@ func (c *apiClient) watch(
 			progress(trouble)
 		} else if s.Healthy && s.CutOffIn != 0 {
 			trouble = "" // rounds are running again
+		}
+		needsARound := func(p view.Post) bool { return p.ID == id && !p.Late && !p.Unsaved && p.Hold != view.Erasing }
+		if s.Condition == "excluded" && slices.ContainsFunc(s.Posts, needsARound) {
+			return "", errOutForGood
 		}
 	}
 }

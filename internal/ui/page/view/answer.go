@@ -27,7 +27,7 @@ const (
 // A Reply answers a request to post, to send again or to cancel.
 type Reply struct {
 	IDs     []string `json:"ids,omitempty"`     // of the posts concerned
-	Version uint64   `json:"version,omitempty"` // of the first state that shows the post or the cancellation
+	Version uint64   `json:"version,omitempty"` // of the first state that shows what was done
 	Round   uint64   `json:"round,omitempty"`
 	Error   string   `json:"error,omitempty"`
 	Full    bool     `json:"full,omitempty"` // the error is that the queue is full
@@ -170,7 +170,7 @@ func (v *View) sendAgain(id string) (Reply, error) {
 		}
 	}
 	v.answerOwner()
-	return Reply{IDs: []string{id}}, v.client.SendAgain(secret)
+	return Reply{IDs: []string{id}, Version: v.version}, v.client.SendAgain(secret)
 }
 
 func (v *View) cancel(id string) (r Reply, err error) {
