@@ -31,6 +31,7 @@ type Folder interface {
 type Dir struct {
 	path  string
 	claim *durable.Claim
+	load  func(path string) ([]byte, durable.State, error) // is [durable.Read], but for tests
 
 	mu    sync.Mutex
 	known map[string]knownFile // each of the vitalFiles, as last read or written
@@ -59,7 +60,7 @@ func OpenDir(path string) (*Dir, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot use the folder (%w): check that it is yours", err)
 	}
-	return &Dir{path: path, claim: claim, known: map[string]knownFile{}}, nil
+	return &Dir{path: path, claim: claim, load: durable.Read, known: map[string]knownFile{}}, nil
 }
 
 // ReadFile implements [Folder].
@@ -74,7 +75,7 @@ func (d *Dir) read(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, state, err := durable.Read(path)
+	data, state, err := d.load(path)
 	if state == durable.Absent {
 		return nil, durable.NotExist(path)
 	}
@@ -149,8 +150,8 @@ func (d *Dir) check() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for name, known := range d.known {
-		data, _, err := durable.Read(filepath.Join(d.path, name))
-		if err == nil && !bytes.Equal(data, known.data) {
+		data, _, err := d.load(filepath.Join(d.path, name))
+		if err == nil && !bytes.Equal(data, known.data) || durable.Lost(err) {
 			err = d.mend(name, known)
 		}
 		if err != nil {

@@ -143,7 +143,7 @@ func (u deskUser) get(path string) string {
 
 func (u deskUser) export(query string) []site.Post {
 	var export struct{ Posts []site.Post }
-	must.Get(0, json.Unmarshal([]byte(u.get("/export.json?"+query)), &export))
+	must.Get(0, json.Unmarshal([]byte(u.get("/export.json?partial&"+query)), &export))
 	return export.Posts
 }
 

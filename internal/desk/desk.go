@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
@@ -26,6 +27,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/desk/site"
 	"github.com/lanternwall/lanternwall/internal/ops/mirror"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 // What a desk keeps beside the mirror's files.
@@ -45,7 +47,7 @@ type Options struct {
 
 // A Desk is an open desk.
 type Desk struct {
-	site     site.Site
+	site     *site.Site
 	mirror   *mirror.Mirror
 	listener net.Listener
 }
@@ -56,7 +58,7 @@ func Open(fed *federation.Federation, o Options) (*Desk, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := site.Site{Archive: m.Archive(), URL: cmp.Or(strings.TrimSuffix(o.URL, "/"), "http://"+o.Listener.Addr().String())}
+	s := &site.Site{Archive: m.Archive(), URL: cmp.Or(strings.TrimSuffix(o.URL, "/"), "http://"+o.Listener.Addr().String())}
 	if s.Token, err = loadToken(filepath.Join(o.Dir, tokenFile)); err == nil {
 		s.Notebook, err = notebook.Open(filepath.Join(o.Dir, notebookFile), m.InPlace)
 	}
@@ -95,9 +97,20 @@ func (d *Desk) Run(ctx context.Context, reader *bulletin.Reader, log *slog.Logge
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	work.Go(func() { (&indexer{archive: d.site.Archive, index: d.site.Index}).run(ctx, log) })
-	work.Go(func() { callWebhooks(ctx, &d.site, log) })
+	work.Go(func() { callWebhooks(ctx, d.site, log) })
+	work.Go(func() { d.keepConfirming(ctx) })
 	d.mirror.Wrap = func(proofs http.Handler) http.Handler { return d.site.Handler(proofs, log) }
 	return d.mirror.Run(ctx, reader, d.listener, log)
+}
+
+// keepConfirming asks the servers at a steady rate whether the desk has every round, until ctx ends.
+func (d *Desk) keepConfirming(ctx context.Context) {
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
+		if pause = time.Second; d.mirror.Confirm(ctx) == nil {
+			d.site.Confirm()
+			pause = site.ConfirmInterval
+		}
+	}
 }
 
 // Close releases the folder.

@@ -89,6 +89,11 @@ func (f *fixture) publish(texts ...string) {
 	r.Closed = time.Now().Truncate(time.Second)
 	must.Get(0, f.rounds.Append(f.log.Add(r)))
 	f.until("the index", func() bool { next, _, _ := f.desk.site.Index.Next(f.t.Context()); return next == f.rounds.NextRound() })
+	f.untilCurrent()
+}
+
+func (f *fixture) untilCurrent() {
+	f.until("the servers' word", func() bool { return f.desk.site.CheckCurrent(f.t.Context()) == nil })
 }
 
 type reply struct {
@@ -140,6 +145,7 @@ func (r reply) is(status int, parts ...string) reply {
 }
 
 func (f *fixture) export(query string) []site.Post {
+	f.untilCurrent()
 	var export struct{ Posts []site.Post }
 	must.Get(0, json.Unmarshal([]byte(f.get("/export.json?"+query).is(200).body), &export))
 	return export.Posts

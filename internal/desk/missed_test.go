@@ -4,27 +4,28 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"html"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/desk/index"
 	"github.com/lanternwall/lanternwall/internal/desk/notebook"
 	"github.com/lanternwall/lanternwall/internal/desk/query"
 	"github.com/lanternwall/lanternwall/internal/desk/site"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 func TestADeskThatReachesNoServerSaysSo(t *testing.T) {
-	knownbug.Mark(t, "desk-behind")
 	f := newFixture(t, "other")
 	f.stop()
 	must.Get(0, f.rounds.Append(f.log.Publish("the harbour tip")))
@@ -39,11 +40,11 @@ func TestADeskThatReachesNoServerSaysSo(t *testing.T) {
 		if status := f.get(path + "?q=harbour").StatusCode; status != http.StatusServiceUnavailable {
 			t.Errorf("%s lacks the tip, and has status %d", path, status)
 		}
+		f.get(path+"?q=other&partial").is(200, "other")
 	}
 }
 
 func TestAWebhookGetsATextThatComesLate(t *testing.T) {
-	knownbug.Mark(t, "desk-late-text")
 	defer func(real http.RoundTripper) { webhookClient.Transport = real }(webhookClient.Transport)
 	synctest.Test(t, func(t *testing.T) {
 		s := &site.Site{Index: must.Get(index.Open(t.TempDir())), Notebook: must.Get(notebook.Open(filepath.Join(t.TempDir(), "n"), func() error { return nil }))}
@@ -68,10 +69,54 @@ func TestAWebhookGetsATextThatComesLate(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
 		callWebhooks(ctx, s, slog.New(slog.DiscardHandler))
-		if !slices.Contains(got, "tip one") {
-			t.Errorf("the webhook had only %q", got)
+		if !slices.Equal(got, []string{"tip two", "tip one", "tip three"}) {
+			t.Errorf("the webhook had %q", got)
 		}
 	})
+}
+
+// A webhook's mark would otherwise pass late texts that did not fit in its call.
+func TestLateTextsComeBeforeNewerOnes(t *testing.T) {
+	f := newFixture(t, numbered("tip", 3)...)
+	late := index.Places{{Post: 1}, {Post: 2}}
+	posts := must.Get(f.desk.site.FindNew(t.Context(), "tip", index.Extent{Next: 1}, late[1], late, 1))
+	if len(posts) != 1 || posts[0].Place() != late[0] {
+		t.Errorf("got %+v", posts)
+	}
+}
+
+// press sends "Mark as read" from a page.
+func (f *fixture) press(page reply) reply {
+	field := func(name string) string {
+		return regexp.MustCompile(`name="` + name + `" value="(\w*)"`).FindStringSubmatch(page.body)[1]
+	}
+	return f.post(page.Request.URL.RequestURI(), "do", "read", "seen", field("seen"), "gaps", field("gaps"))
+}
+
+func TestATextThatComesLateIsNewUntilItHasBeenShown(t *testing.T) {
+	f := newFixture(t, "tip one", "tip two")
+	f.stop()
+	f.desk = must.Get(f.open(Options{})) // with no indexer, which would fill the gap
+	defer f.desk.Close()
+	s := f.desk.site
+	server := httptest.NewServer(s.Handler(http.NotFoundHandler(), slog.New(slog.DiscardHandler)))
+	defer server.Close()
+	s.URL = server.URL
+	must.Get(0, s.Index.Remove(archive.Place{Post: 1}))
+	f.post("/search?q=tip", "do", "save", "seen", "0")
+	before := f.get("/search?q=tip").is(200, ">1 new<")
+	f.press(before).is(200, "Nothing new")
+	must.Get(0, s.Index.Add(index.Round{Texts: []string{"tip that is late", ""}}))
+	f.press(before).is(http.StatusConflict)
+	f.press(f.get("/search?q=tip").is(200, ">1 new<")).is(200, "Nothing new")
+}
+
+func TestALaterPageMarksNoNewerPostAsRead(t *testing.T) {
+	f := newFixture(t, numbered("tip", 54)...)
+	first := f.post("/search?q=tip", "do", "save", "seen", "0").is(200, ">54 new<")
+	f.publish("tip that is on neither page")
+	more := regexp.MustCompile(`rel="next" href="([^"]*)"`).FindStringSubmatch(first.body)[1]
+	f.press(f.get(html.UnescapeString(more))).is(200, ">1 new<")
 }
 
 // searchAltered indexes one post, alters the index's file, and searches it.
@@ -87,8 +132,7 @@ func searchAltered(t *testing.T, text, typed string, alter func([]byte) []byte) 
 }
 
 func TestASearchFindsAWordAsItIsWritten(t *testing.T) {
-	knownbug.Mark(t, "desk-words")
-	for _, c := range [][2]string{{"والدي", "والد*"}, {"البالغين", "بالغ*"}, {"Acme™", "acme"}} {
+	for _, c := range [][2]string{{"والدي", "والد*"}, {"البالغين", "بالغ*"}, {"Acme™", "acme"}, {"5㎏", "5kg"}, {"ⓐⓑ", "ab"}, {"a bribe of $5", "bribe $"}} {
 		if hits, err := searchAltered(t, c[0], c[1], bytes.Clone); len(hits) != 1 {
 			t.Errorf("%q misses %q: %v", c[1], c[0], err)
 		}
@@ -112,6 +156,5 @@ func flipIn(t *testing.T, word string) {
 func TestADamagedTextInTheIndexIsNoticed(t *testing.T) { flipIn(t, "HARBOUR") }
 
 func TestADamagedTermInTheIndexIsNoticed(t *testing.T) {
-	knownbug.Mark(t, "desk-damaged-terms")
 	flipIn(t, "harbour")
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,22 +60,22 @@ func callWebhooks(ctx context.Context, s *site.Site, log *slog.Logger) {
 // run sends each new hit at least once, oldest first, for as long as the search has this webhook.
 // It logs neither the search nor the address, since both are secrets.
 func (h webhook) run(ctx context.Context, log *slog.Logger) {
-	var searched uint64 // the rounds before this have nothing more to send
+	var searched index.Extent // this has nothing more to send
 	for pause, backoff := time.Duration(0), minBackoff; wait.Sleep(ctx, pause); {
 		saved := h.site.Notebook.Read().Searches[h.typed]
 		if saved.Webhook != h.address {
 			return
 		}
-		next, _, err := h.site.Index.Next(ctx)
-		if pause = callInterval; err == nil && next == searched {
+		indexed, err := h.site.Index.Extent(ctx)
+		if pause = callInterval; err == nil && indexed.Next == searched.Next && slices.Equal(indexed.Gaps, searched.Gaps) {
 			continue
 		}
 		var posts []site.Post
 		if err == nil {
-			posts, err = h.site.Find(ctx, h.typed, index.Search{After: saved.Sent, OldestFirst: true, Limit: postsPerCall})
+			posts, err = h.site.FindNew(ctx, h.typed, indexed, saved.Sent, saved.Unsent, postsPerCall)
 		}
 		if err == nil && len(posts) == 0 {
-			searched = next
+			searched = indexed
 			continue
 		} else if err == nil {
 			pause, err = h.call(ctx, posts)
@@ -82,7 +83,7 @@ func (h webhook) run(ctx context.Context, log *slog.Logger) {
 		if err != nil && ctx.Err() != nil {
 			return
 		}
-		if err = errors.Join(err, h.record(posts, err)); err == nil {
+		if err = errors.Join(err, h.record(posts, indexed, err)); err == nil {
 			backoff = minBackoff
 		} else {
 			pause, backoff = max(pause, backoff), min(2*backoff, maxBackoff)
@@ -92,13 +93,20 @@ func (h webhook) run(ctx context.Context, log *slog.Logger) {
 }
 
 // record notes that the webhook has had these posts, or why not.
-func (h webhook) record(posts []site.Post, failure error) error {
+func (h webhook) record(posts []site.Post, indexed index.Extent, failure error) error {
 	return h.site.Notebook.Change(func(c *notebook.Contents) error {
 		saved := c.Searches[h.typed]
 		if failure != nil {
 			saved.Problem = failure.Error()
 		} else {
-			saved.Problem, saved.Sent = "", posts[len(posts)-1].Place()
+			last := posts[len(posts)-1].Place()
+			searched, _ := indexed.Filled(saved.Unsent).Cut(last)
+			saved.Problem, saved.Unsent = "", slices.DeleteFunc(slices.Clone(saved.Unsent), searched.Has)
+			if index.Compare(last, saved.Sent) > 0 {
+				_, ahead := indexed.Gaps.Cut(saved.Sent)
+				passed, _ := ahead.Cut(last)
+				saved.Sent, saved.Unsent = last, append(saved.Unsent, passed...)
+			}
 		}
 		if saved.Webhook == h.address {
 			c.Searches[h.typed] = saved

@@ -120,3 +120,15 @@ func TestItsOwnRoundLeavesAClientAdrift(t *testing.T) {
 		t.Errorf("it last asked for %+v, and settled with %+v", last, q.last)
 	}
 }
+
+func TestAClientThatIsAdriftDatesItsOwnRoundIfItCan(t *testing.T) {
+	s := start()
+	s.unused = 3
+	s.Session = New(Config{Federation: s.fed, Confirmed: true, Network: s, Queue: s, Resume: 2, Adrift: true}, s.time)
+	s.step(Event{})
+	status := s.status(false)
+	status.Next = 100
+	if s.fromFirst(status); *s.follower.lastFollow.of(s.servers.entry) != nil {
+		t.Error("it asked for a record before it knew the time")
+	}
+}

@@ -27,7 +27,7 @@ import (
 )
 
 // format changes with the tables, and with the terms that any text has. An index of another format is made again.
-const format = "3, Unicode " + unicode.Version + " and " + norm.Version
+const format = "4, Unicode " + unicode.Version + " and " + norm.Version
 
 const schema = `
 CREATE TABLE about (format TEXT NOT NULL);
@@ -38,7 +38,7 @@ CREATE INDEX lines_by_text ON lines (day, hash); -- the day comes first, so that
 CREATE TABLE repeats (id INTEGER PRIMARY KEY, line INTEGER NOT NULL); -- every copy but a line's first
 CREATE INDEX repeats_by_line ON repeats (line);
 CREATE TABLE gaps (id INTEGER PRIMARY KEY); -- posts whose texts are not here
-CREATE VIRTUAL TABLE search USING fts5 (terms, content='', columnsize=0, tokenize='ascii');
+CREATE VIRTUAL TABLE search USING fts5 (terms, content='', columnsize=0, tokenize="ascii tokenchars '$'");
 INSERT INTO search (search, rank) VALUES ('secure-delete', 1);
 INSERT INTO search (search, rank) VALUES ('automerge', 8);
 INSERT INTO about VALUES ('` + format + `');`
@@ -82,7 +82,11 @@ func open(dir string) (x *Index, err error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	name := "file:" + url.PathEscape(filepath.Join(dir, file)) + "?_pragma=busy_timeout(30000)"
+	path := filepath.Join(dir, file)
+	if err := createChecked(path); err != nil {
+		return nil, err
+	}
+	name := "file:" + url.PathEscape(path) + "?vfs=" + checkedFiles() + "&_pragma=busy_timeout(30000)"
 	x = new(Index)
 	x.writer, err = sql.Open("sqlite", name+"&_txlock=immediate&_pragma=journal_mode(wal)&_pragma=synchronous(normal)"+
 		"&_pragma=secure_delete(on)&_pragma=temp_store(memory)&_pragma=cache_size(-98304)&_pragma=journal_size_limit(67108864)")

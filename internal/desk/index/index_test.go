@@ -170,7 +170,7 @@ func TestTheFormatChangesWithTheTerms(t *testing.T) {
 		text.WriteString("a" + string(r))
 	}
 	got := fmt.Sprintf("%s: %.8x", format, sha256.Sum256([]byte(document(text.String()+" والوزير للوزير"))))
-	if want := "3, Unicode 15.0.0 and 15.0.0: 7a3fbacdf98620be"; got != want {
+	if want := "4, Unicode 15.0.0 and 15.0.0: f17258faf4fe2629"; got != want {
 		t.Errorf("got %q: if only the hash has changed, raise the number in format", got)
 	}
 }

@@ -33,7 +33,11 @@ func terms(words []string) string {
 	return b.String()
 }
 
-func document(text string) string { return everyText + " " + terms(query.Words(text)) }
+// document has no pairs among a text's other words, so they are in no phrase.
+func document(text string) string {
+	words, others := query.Terms(text)
+	return everyText + " " + terms(words) + " " + strings.Join(others, " ")
+}
 
 // match writes e in FTS5's language. A word has no quotation mark, so it needs no escaping.
 func match(e query.Expr) string {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/archive"
@@ -27,7 +28,8 @@ type Hit struct {
 // A Search asks for one page of hits.
 type Search struct {
 	query.Query
-	After, Until archive.Place // if not zero, only the hits between these, and not at them
+	After, Until archive.Place   // if not zero, only the hits between these, and not at them
+	Among        []archive.Place // if not nil, only the hits at these, which are in order
 	OldestFirst  bool
 	Skip         func(Key) bool // if set, says which texts to leave out
 	Limit        int
@@ -55,23 +57,47 @@ func (x *Index) Search(ctx context.Context, s Search) (hits []Hit, err error) {
 		}
 		var id int64
 		var text string
-		for range t.each(into{&id, &text}, `SELECT id, text FROM search CROSS JOIN lines ON id = search.rowid
-			WHERE search MATCH ? AND search.rowid > ? AND search.rowid < ? ORDER BY search.rowid `+order, match(s.Expr), low, high) {
-			key := KeyOf(text)
-			if s.Skip != nil && s.Skip(key) {
-				continue
-			}
-			if hit := t.hit(key, from, before); idOf(hit.Place) < id {
-				// A text's hash leads to this line, or to a later day's.
-				t.err = cmp.Or(t.err, errAltered)
-			} else if idOf(hit.Place) == id {
-				if hits = append(hits, hit); len(hits) == s.Limit {
-					return
+		for _, span := range s.spans() {
+			for range t.each(into{&id, &text}, `SELECT id, text FROM search CROSS JOIN lines ON id = search.rowid
+				WHERE search MATCH ? AND search.rowid > ? AND search.rowid < ? ORDER BY search.rowid `+order,
+				match(s.Expr), max(low, span.after), min(high, span.before)) {
+				key := KeyOf(text)
+				if s.Skip != nil && s.Skip(key) {
+					continue
+				}
+				if hit := t.hit(key, from, before); idOf(hit.Place) < id {
+					// A text's hash leads to this line, or to a later day's.
+					t.err = cmp.Or(t.err, errAltered)
+				} else if idOf(hit.Place) == id {
+					if hits = append(hits, hit); len(hits) == s.Limit {
+						return
+					}
 				}
 			}
 		}
 	})
 	return hits, err
+}
+
+// A span is the lines between two numbers.
+type span struct{ after, before int64 }
+
+// spans returns those that Among allows, in the order of the search.
+func (s Search) spans() (spans []span) {
+	if s.Among == nil {
+		return []span{{0, math.MaxInt64}}
+	}
+	for _, place := range s.Among {
+		if id, last := idOf(place), len(spans)-1; last >= 0 && spans[last].before == id {
+			spans[last].before++
+		} else {
+			spans = append(spans, span{id - 1, id + 1})
+		}
+	}
+	if !s.OldestFirst {
+		slices.Reverse(spans)
+	}
+	return spans
 }
 
 // startOf returns a number between the posts of earlier days and all the others.

@@ -41,6 +41,10 @@ type Search struct {
 	Webhook string        `json:"webhook,omitempty"`
 	Sent    archive.Place `json:"sent,omitzero"`     // the webhook has had every hit up to here
 	Problem string        `json:"problem,omitempty"` // why its last call failed
+
+	// These are the posts whose texts the desk lacked when Unread, and Sent, moved past them. Each is new when it comes.
+	Unseen index.Places `json:"unseen,omitempty"`
+	Unsent index.Places `json:"unsent,omitempty"`
 }
 
 // A Notebook is safe for concurrent use. Its file must have one user at a time.

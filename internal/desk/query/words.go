@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -12,7 +13,52 @@ import (
 //
 // In a script that has no spaces, each character is a word. A search for several is then a phrase,
 // which is found anywhere in a sentence, with no dictionary.
-func Words(text string) (words []string) {
+func Words(text string) []string {
+	words, _ := Terms(text)
+	return words
+}
+
+// Terms returns a post's [Words], and the other words by which it is to be found. Those are each form that a
+// word has with an article, or with what only looks like one, and the words as they run into a sign like ㎏.
+func Terms(text string) (words, others []string) {
+	apart := setSignsApart(text)
+	words = cut(apart)
+	bare := func(word string) string {
+		for rest := withoutArticle(word); rest != word; rest = withoutArticle(word) { // a noun may itself begin with those letters
+			others, word = append(others, word), rest
+		}
+		return word
+	}
+	if apart != text {
+		for _, word := range cut(text) {
+			if !slices.Contains(words, word) {
+				word = bare(word)
+				others = append(others, word)
+			}
+		}
+	}
+	for i, word := range words {
+		words[i] = bare(word)
+	}
+	return words, others
+}
+
+// setSignsApart puts spaces around each sign that folds to several letters, like ™. One that folds to a single
+// letter, like Ⓐ, may spell a word.
+func setSignsApart(text string) string {
+	var b strings.Builder
+	b.Grow(len(text))
+	for _, r := range text {
+		if r >= utf8.RuneSelf && unicode.In(r, unicode.So, unicode.Sc) && utf8.RuneCountInString(sanitize.Fold(string(r))) > 1 {
+			b.WriteString(" " + string(r) + " ")
+		} else {
+			b.WriteRune(r)
+		}
+	}
+	return b.String()
+}
+
+func cut(text string) (words []string) {
 	text = sanitize.Fold(text)
 	start := 0
 	for i, r := range text + " " {
@@ -21,7 +67,7 @@ func Words(text string) (words []string) {
 			continue
 		}
 		if start < i {
-			words = append(words, withoutArticle(text[start:i]))
+			words = append(words, text[start:i])
 		}
 		if start = i + utf8.RuneLen(r); alone {
 			words = append(words, text[i:start])
@@ -42,7 +88,7 @@ func standsAlone(r rune) bool {
 func withoutArticle(word string) string {
 	for _, article := range [...]string{"ال", "وال", "بال", "كال", "فال", "لل", "ولل", "وبال"} {
 		if rest, ok := strings.CutPrefix(word, article); ok && utf8.RuneCountInString(rest) >= 2 {
-			return withoutArticle(rest) // a noun may itself begin with those letters
+			return rest
 		}
 	}
 	return word

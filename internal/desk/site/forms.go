@@ -72,21 +72,27 @@ func (s server) changeSearch(r *http.Request, c *notebook.Contents) error {
 		return errForm
 	}
 	seen = min(seen, s.Archive.NextRound())
+	indexed, unknown := s.Index.Extent(r.Context())
+	gaps, _ := indexed.Gaps.Cut(archive.Place{Round: seen})
 	saved, ok := c.Searches[typed(r)]
 	if !ok {
-		saved.Unread = seen
+		saved.Unread, saved.Unseen = seen, gaps
 	}
 	switch r.PostForm.Get("do") {
 	case "save":
 	case "read":
-		saved.Unread = max(saved.Unread, seen)
+		if r.PostForm.Get("gaps") != nameOf(gaps) {
+			return refusal{http.StatusConflict, "An older post has come or gone since you searched: search again, and then mark it as read."}
+		}
+		_, later := saved.Unseen.Cut(archive.Place{Round: seen})
+		saved.Unread, saved.Unseen = max(saved.Unread, seen), append(gaps, later...)
 	case "webhook":
 		address := strings.TrimSpace(r.PostForm.Get("webhook"))
 		if address != "" && !isWebAddress(address) {
 			return refusal{http.StatusBadRequest, "A webhook needs a whole address, like https://chat.example.org/hooks/abc."}
 		}
 		if saved.Webhook == "" { // a corrected address gets what the wrong one missed
-			saved.Sent = archive.Place{Round: seen}
+			saved.Sent, saved.Unsent = archive.Place{Round: seen}, gaps
 		}
 		saved.Webhook, saved.Problem = address, ""
 	case "forget":
@@ -96,7 +102,7 @@ func (s server) changeSearch(r *http.Request, c *notebook.Contents) error {
 		return errForm
 	}
 	c.Searches[typed(r)] = saved
-	return nil
+	return unknown
 }
 
 // isWebAddress reports whether address is an HTTP or HTTPS URL with a host.

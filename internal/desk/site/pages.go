@@ -56,6 +56,7 @@ type page struct {
 	Indexed, Copied uint64 // how many rounds
 	Closed          time.Time
 	Overdue         bool
+	Seen            sight // what "Mark as read" covers
 
 	Posts  []Post
 	Empty  string // what to say if there are none
@@ -67,6 +68,17 @@ type page struct {
 	Feed       string
 	ExportWhat string // the exports' query
 	Copies     []index.Copy
+}
+
+// A sight names the [index.Extent] that a search's first page had.
+type sight struct{ Rounds, Gaps string }
+
+// nameOf returns an empty name for no gaps.
+func nameOf(gaps index.Places) (name string) {
+	if len(gaps) > 0 {
+		name = index.KeyOf(fmt.Sprint(gaps)).String()[:16]
+	}
+	return name
 }
 
 type savedSearch struct {
@@ -89,7 +101,7 @@ func (p *page) Rows() (rows []row) {
 	above := "posts"
 	for _, post := range p.Posts {
 		r := row{Post: post, Anchor: "t" + post.Key.String()[:24], Above: above, Draft: post.Note}
-		r.New = p.Saved != nil && post.Round >= p.Saved.Unread
+		r.New = p.Saved != nil && (post.Round >= p.Saved.Unread || p.Saved.Unseen.Has(post.Place()))
 		if r.Editing = p.Draft.Has("note"); r.Editing {
 			r.Draft = p.Draft.Get("note")
 		}
@@ -109,9 +121,9 @@ func (s server) show(w http.ResponseWriter, r *http.Request, fill filler, refuse
 	fed := s.Archive.Federation()
 	p := &page{Bulletin: fed.Name, Title: "Search", Path: r.URL.Path, Typed: typed(r), Draft: r.PostForm, Copied: s.Archive.NextRound()}
 	var err error
-	// This comes before the search, so that "Mark as read" covers no round that the search missed.
 	p.Indexed, p.Closed, err = s.Index.Next(r.Context())
-	p.Overdue = time.Since(p.Closed) > max(4*fed.Period, time.Minute)
+	_, confirmed := s.confirmedRounds()
+	p.Overdue = !confirmed || time.Since(p.Closed) > max(4*fed.Period, time.Minute)
 	status := http.StatusOK
 	if err = cmp.Or(refused, err, fill(r, p)); err != nil {
 		status, p.Problem = s.explain(err)
@@ -139,8 +151,9 @@ func (s server) home(r *http.Request, p *page) error {
 
 func (s server) countNew(ctx context.Context, typed string, saved notebook.Search) savedSearch {
 	counted := savedSearch{Search: saved, Typed: typed}
-	switch posts, err := s.Find(ctx, typed, index.Search{After: archive.Place{Round: saved.Unread}, OldestFirst: true, Limit: mostCounted + 1}); {
-	case err != nil:
+	indexed, unknown := s.Index.Extent(ctx)
+	switch posts, err := s.FindNew(ctx, typed, indexed, archive.Place{Round: saved.Unread}, saved.Unseen, mostCounted+1); {
+	case cmp.Or(unknown, err) != nil:
 		counted.New = "?"
 	case len(posts) > mostCounted:
 		counted.New = fmt.Sprint(mostCounted, "+")
@@ -151,6 +164,12 @@ func (s server) countNew(ctx context.Context, typed string, saved notebook.Searc
 }
 
 func (s server) search(r *http.Request, p *page) error {
+	// This comes before the search, so that "Mark as read" covers no post that the search missed.
+	indexed, unknown := s.Index.Extent(r.Context())
+	p.Seen = sight{strconv.FormatUint(indexed.Next, 10), nameOf(indexed.Gaps)}
+	if first := r.URL.Query(); first.Has("before") { // a later page shows nothing that has come since the first
+		p.Seen = sight{cmp.Or(first.Get("seen"), "0"), first.Get("gaps")}
+	}
 	posts, before, err := s.findPage(r, postsPerPage)
 	if err != nil {
 		return err
@@ -160,13 +179,16 @@ func (s server) search(r *http.Request, p *page) error {
 		p.Title, p.Empty = "Newest posts", "No posts yet."
 	}
 	if before != "" {
-		p.Onward = link("/search", "q", p.Typed, "before", before)
+		p.Onward = link("/search", "q", p.Typed, "before", before, "seen", p.Seen.Rounds, "gaps", p.Seen.Gaps)
 	}
 	if saved, ok := s.Notebook.Read().Searches[p.Typed]; ok {
 		p.Saved = new(s.countNew(r.Context(), p.Typed, saved))
 	}
 	p.Feed, p.ExportWhat = link("/feed.atom", "q", p.Typed, "token", s.feedToken()), link("", "q", p.Typed)
-	return nil
+	if p.Overdue || p.Behind() { // which the page says
+		p.ExportWhat += "&partial"
+	}
+	return unknown
 }
 
 func (s server) starred(r *http.Request, p *page) error {

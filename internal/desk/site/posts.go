@@ -59,6 +59,19 @@ func (s *Site) Find(ctx context.Context, typed string, page index.Search) (posts
 	return posts, err
 }
 
+// FindNew returns the oldest hits within an extent that are after a mark, or in the gaps that the mark has passed.
+func (s *Site) FindNew(ctx context.Context, typed string, within index.Extent, mark archive.Place, passed index.Places, limit int) (posts []Post, err error) {
+	if filled := within.Filled(passed); filled != nil {
+		posts, err = s.Find(ctx, typed, index.Search{Among: filled, OldestFirst: true, Limit: limit})
+	}
+	var later []Post
+	if err == nil && len(posts) < limit {
+		end := archive.Place{Round: within.Next, Post: 1}
+		later, err = s.Find(ctx, typed, index.Search{After: mark, Until: end, OldestFirst: true, Limit: limit - len(posts)})
+	}
+	return append(posts, later...), err
+}
+
 func typed(r *http.Request) string { return strings.TrimSpace(r.URL.Query().Get("q")) }
 
 const placeFormat = "%d.%d"

@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/desk/index"
@@ -26,6 +27,8 @@ type Site struct {
 	Notebook *notebook.Notebook
 	Token    string
 	URL      string // with no slash at its end
+
+	confirmed atomic.Pointer[confirmation] // the last, or nil
 }
 
 type server struct {

@@ -48,7 +48,7 @@ func TestMirrorsDoNotVouchForEachOther(t *testing.T) {
 		for _, name := range []string{"a", "b"} {
 			m := must.Get(Open(t.TempDir(), fed))
 			defer m.Close()
-			mirrors[name], network[name] = m, web.Handler(rounds.Federation, m.archive, web.Options{Confirm: m.confirm})
+			mirrors[name], network[name] = m, web.Handler(rounds.Federation, m.archive, web.Options{Confirm: m.Confirm})
 		}
 		readerOf := func(sources ...string) *bulletin.Reader {
 			reader := bulletin.NewReader(fed, sources...)
@@ -91,7 +91,7 @@ func TestAMirrorAsksAfterTheQuestion(t *testing.T) {
 		site := web.Handler(rounds.Federation, rounds, web.Options{})
 		network := hosts{
 			"server": http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { asked.Add(1); site.ServeHTTP(w, r) }),
-			"mirror": web.Handler(rounds.Federation, m.archive, web.Options{Confirm: m.confirm}),
+			"mirror": web.Handler(rounds.Federation, m.archive, web.Options{Confirm: m.Confirm}),
 		}
 		source, reader := bulletin.NewReader(fed.Federation, "http://server"), bulletin.NewReader(fed.Federation, "http://mirror")
 		source.Transport, reader.Transport = network, network

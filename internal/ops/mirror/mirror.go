@@ -123,7 +123,7 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 	}
 	connlimit.LimitUnsent(listener)
 	site := m.Site
-	site.Confirm = m.confirm
+	site.Confirm = m.Confirm
 	handler := web.Handler(reader.Federation, m.archive, site)
 	if m.Wrap != nil {
 		handler = m.Wrap(handler)
@@ -230,9 +230,9 @@ func (m *Mirror) answerQuestions(ctx context.Context, reader *bulletin.Reader) {
 	})
 }
 
-// confirm is [web.Options.Confirm]. A source that denies a round has asked its own sources after
+// Confirm is [web.Options.Confirm]. A source that denies a round has asked its own sources after
 // that question came. So mirrors cannot vouch for each other: each chain of denials ends at a server.
-func (m *Mirror) confirm(ctx context.Context) error {
+func (m *Mirror) Confirm(ctx context.Context) error {
 	for {
 		if complete, err := m.questions.Ask(ctx); complete || err != nil {
 			return err

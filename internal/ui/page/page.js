@@ -182,6 +182,7 @@ function sayWhen(post) {
 }
 
 function sayStep(post, step, ended) {
+  if (state.visit && step === "released" && post.unsaved) return say("step.accepted");
   if (state.deadline && ["queued", "retry", "released"].includes(step)) return `${say(`step.${step}`)} ${sayWhen(post)}`;
   if (post.entered) return say("visit.saved", when(state.deadline));
   if (step === "cancelled" && post.copied) return say("step.cancelledhere");
