@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/drill/history"
@@ -47,19 +48,39 @@ func overloads(w *workload.Workload, x *history.Index) (spans []history.FaultSpa
 // lateSwarm is how late, in seconds, a swarm must wake to show that it was short of a processor.
 const lateSwarm = 0.1
 
-// starvedOut returns how many clients sent a round nothing, while their own process was short of a processor.
-// No server can tell them from clients that have left. The time counts from the round before, in which they ask
-// about a round that they missed.
+// starvedOut returns how many clients sent no honest server anything by a round's deadline, while their own process
+// was short of a processor. No honest server can tell them from clients that have left. The time counts from the
+// round before, in which they ask about a round that they missed. For a client that reached a hostile server,
+// it counts only from then, when it had yet to dial the next.
 func (c *checker) starvedOut(r history.Event) (clients int) {
 	from, to := c.windowStart(r)-c.w.PeriodS, deadline(r)
 	squeezed := len(c.ofKind(clientsSqueezed).Faulty(from, to)) > 0
+	hostile := c.ofKind(workload.Hostile...).Faulty(c.windowStart(r), to)
+	counts := func(s history.Sending) bool { return s.T < to && !slices.Contains(hostile, s.Server) }
 	for _, m := range c.measurements {
-		wasLate := func(s history.Measurement) bool {
-			return s.Part == m.Part && s.Swarm != nil && s.Swarm.Late >= lateSwarm && from < s.T && s.T-s.Swarm.Late < to
+		if m.Uploads == nil || m.Uploads.Round != r.Round {
+			continue
 		}
-		if m.Uploads != nil && m.Uploads.Round == r.Round && (squeezed || slices.ContainsFunc(c.measurements, wasLate)) {
+		lateUntil := c.lateUntil(m.Part, to)
+		if squeezed || from < lateUntil {
 			clients += len(m.Uploads.Unsent)
+		}
+		for client, sendings := range m.Uploads.InVain {
+			if sendings[0].T < min(lateUntil, to) && !slices.ContainsFunc(sendings, counts) && !slices.Contains(m.Uploads.Unsent, client) {
+				clients++
+			}
 		}
 	}
 	return clients
+}
+
+// lateUntil returns when a swarm last woke late for a timer that was due before a time.
+func (c *checker) lateUntil(swarm string, due float64) float64 {
+	last := math.Inf(-1)
+	for _, m := range c.measurements {
+		if m.Part == swarm && m.Swarm != nil && m.Swarm.Late >= lateSwarm && m.T-m.Swarm.Late < due {
+			last = max(last, m.T)
+		}
+	}
+	return last
 }

@@ -131,6 +131,18 @@ func starved(sent bool, swarm string, at, late float64) mutation {
 	})
 }
 
+// turnedAway has one client miss round 3, though it uploaded to some servers from second 75 on, one in
+// every 5 s. Servers 1 and 2 are hostile, and its swarm wakes late at a time.
+func turnedAway(at, late float64, servers ...int) mutation {
+	u := history.Uploads{Missed: []int{1}, InVain: map[int][]history.Sending{}}
+	for i, server := range servers {
+		u.InVain[1] = append(u.InVain[1], history.Sending{Server: server, T: 75 + 5*float64(i)})
+	}
+	return both(thin, counted(u), fault("withhold", 60, 90, 1, 2), func(s *scenario) {
+		s.measurements = append(s.measurements, history.Measurement{T: at, Swarm: &history.SwarmSample{Late: late}})
+	})
+}
+
 // visit adds one of 12 s that gets no receipts, and ends so long into round 3.
 func visit(until float64) mutation {
 	return func(s *scenario) {
@@ -186,6 +198,11 @@ var usualViolationCases = []violationCase{
 	{"nobody_shut_out", "without 1", starved(false, "", 80, 0.01)},
 	{"nobody_shut_out", "without 1", starved(false, "", 20, 2)},
 	{"nobody_shut_out", "without 1", starved(false, "", 100, 2)},
+	{"nobody_shut_out", "without 1", turnedAway(85, 2, 1, 2, 3)},
+	{"nobody_shut_out", "without 1", turnedAway(85, 2, 3)},
+	{"nobody_shut_out", "without 1", turnedAway(85, 0.01, 1, 2)},
+	{"nobody_shut_out", "without 1", turnedAway(74, 2, 1, 2)},
+	{"nobody_shut_out", "without 1", turnedAway(93, 2, 1, 2)},
 	{"nobody_shut_out", "without 1", both(churn, func(s *scenario) { s.participants(3, 9-len(s.w.Absences())) })},
 	{"nobody_shut_out", "without 1", both(thin, dropouts(0))},
 	{"nobody_shut_out", "without 1", both(lateAttacker, round(3, participants(10)))},
@@ -217,18 +234,19 @@ func TestBrokenHistoriesAtTheUsualPeriod(t *testing.T) { requireCaught(t, usual,
 
 func TestValidHistoriesAtTheUsualPeriod(t *testing.T) {
 	for name, change := range map[string]mutation{
-		"plain":                               both(),
-		"factored":                            factored,
-		"thinned by a liar who is needed":     both(thin, fault("censor", 35, never, 7), fault("kill", 70, never, 1, 2)),
-		"a measured dropout":                  both(thin, dropouts(1)),
-		"a dropout, not measured":             both(thin, func(s *scenario) { s.w.Dropout = 0.1 }),
-		"a client that was away":              both(thin, counted(history.Uploads{Away: 1, Silent: 1})),
-		"a starved client that sent nothing":  starved(false, "", 80, 2),
-		"a crowd that arrives":                arriving,
-		"a visit that ends early":             visit(25),
-		"churn":                               both(thin, churn),
-		"an attacker that is honest at first": lateAttacker,
-		"and gives up in an outage":           both(lateAttacker, round(3, participants(10)), fault("kill", 65, 70, 1, 2, 3)),
+		"plain":                                both(),
+		"factored":                             factored,
+		"thinned by a liar who is needed":      both(thin, fault("censor", 35, never, 7), fault("kill", 70, never, 1, 2)),
+		"a measured dropout":                   both(thin, dropouts(1)),
+		"a dropout, not measured":              both(thin, func(s *scenario) { s.w.Dropout = 0.1 }),
+		"a client that was away":               both(thin, counted(history.Uploads{Away: 1, Silent: 1})),
+		"a starved client that met only liars": turnedAway(85, 2, 1, 2),
+		"a starved client that sent nothing":   starved(false, "", 80, 2),
+		"a crowd that arrives":                 arriving,
+		"a visit that ends early":              visit(25),
+		"churn":                                both(thin, churn),
+		"an attacker that is honest at first":  lateAttacker,
+		"and gives up in an outage":            both(lateAttacker, round(3, participants(10)), fault("kill", 65, 70, 1, 2, 3)),
 		"and attacks in an earlier round than planned, after an outage": both(
 			lateAttacker, fault("kill", 62, 210, 1, 2, 3),
 			func(s *scenario) {

@@ -236,6 +236,14 @@ type Uploads struct {
 	Silent   int    `json:"silent"`  // clients that sent no complete upload, for whatever reason
 	// Waits counts the clients by the milliseconds, in whole tens, from their first upload's last byte to five receipts.
 	Waits map[int]int `json:"waits_ms"`
+	// InVain has the complete uploads of each client in Missed, by its index.
+	InVain map[int][]Sending `json:"in_vain,omitempty"`
+}
+
+// A Sending is a complete upload to one server.
+type Sending struct {
+	Server int     `json:"server"`
+	T      float64 `json:"t"` // when its last byte had left the client
 }
 
 // SumUploads adds up what the swarms measured of a round, and reports whether they measured any round at all.

@@ -61,6 +61,9 @@ func (m *member) countIn(u *history.Uploads, window stay) {
 		if did&inTime == 0 {
 			u.Unsent = append(u.Unsent, m.index)
 		}
+		if sendings := m.uplink.sendingsIn(u.Round); sendings != nil {
+			u.InVain[m.index] = sendings
+		}
 	}
 }
 

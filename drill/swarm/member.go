@@ -92,8 +92,8 @@ func (m *member) start(ctx context.Context) {
 		return
 	}
 	m.client.Store(c)
-	hooks := &trace.Hooks{Receipted: m.onReceipts, Conn: func(_ int, _ ed25519.PrivateKey, conn wire.Conn) wire.Conn {
-		return &uploadConn{Conn: conn, member: m}
+	hooks := &trace.Hooks{Receipted: m.onReceipts, Conn: func(server int, _ ed25519.PrivateKey, conn wire.Conn) wire.Conn {
+		return &uploadConn{Conn: conn, member: m, server: server}
 	}}
 	m.running.Go(func() {
 		m.swarm.running.Add(1)

@@ -171,7 +171,7 @@ func (s *swarm) updateUploads(round uint64, change func(*history.Uploads)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.uploads[round] == nil {
-		s.uploads[round] = &history.Uploads{Round: round, Waits: map[int]int{}}
+		s.uploads[round] = &history.Uploads{Round: round, Waits: map[int]int{}, InVain: map[int][]history.Sending{}}
 	}
 	change(s.uploads[round])
 }

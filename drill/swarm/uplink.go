@@ -31,6 +31,24 @@ type uplink struct {
 	round      uint64    // of the latest complete upload
 	lastByteAt time.Time // of the first complete upload to that round; zero once there is a receipt
 	deeds      []deeds   // by round
+
+	unanswered map[uint64][]history.Sending // by round, until that has its receipts
+}
+
+// noteSending adds to the member's uploads to a round.
+func (u *uplink) noteSending(round uint64, s history.Sending) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.unanswered == nil {
+		u.unanswered = map[uint64][]history.Sending{}
+	}
+	u.unanswered[round] = append(u.unanswered[round], s)
+}
+
+func (u *uplink) sendingsIn(round uint64) []history.Sending {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.unanswered[round]
 }
 
 // note adds to what the member did in a round.
@@ -132,6 +150,7 @@ func (c *meteredConn) write(p []byte) (int, error) {
 type uploadConn struct {
 	wire.Conn
 	member *member
+	server int
 
 	mu         sync.Mutex // guards the upload under way
 	upload     *wire.Upload
@@ -233,6 +252,7 @@ func (c *uploadConn) sendLast(last wire.Message, body []byte) error {
 	if err != nil {
 		return err
 	}
+	m.uplink.noteSending(round, history.Sending{Server: c.server, T: history.Seconds(time.Now())})
 	m.swarm.updateUploads(round, func(u *history.Uploads) {
 		u.Complete++
 		u.Bytes += m.uplink.sent.Load() - c.sentBefore
@@ -254,6 +274,7 @@ func (m *member) onReceipts(round uint64) {
 	u.note(round, receipted)
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	delete(u.unanswered, round)
 	if u.round == round && !u.lastByteAt.IsZero() {
 		took := int(time.Since(u.lastByteAt).Round(10 * time.Millisecond).Milliseconds())
 		u.lastByteAt = time.Time{}

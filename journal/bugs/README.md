@@ -354,3 +354,4 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [992](bug-992-fence-lost-in-a-move.md) | A voter that moves loses its fence (open) |
 | [993](bug-993-same-number-new-protocol.md) | A new protocol had the last release's number |
 | [1030](bug-1030-feigned-queue.md) | Members who feign a queue abort any round (open) |
+| [1120](bug-1120-surge-starved-its-clients.md) | *surge* blamed the servers for clients whose own process stood still |
