@@ -103,3 +103,33 @@ func TestJoinSaysSoonThatTheFederationIsStalled(t *testing.T) {
 		})
 	}
 }
+
+// A client whose terms have run out uploads nothing, so no missing reply shows that its entry's link has died.
+func TestALineThatIsLostInAStallIsNoticed(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []testConfig{factored, whole} {
+		for _, stall := range []serverBehaviour{{}, {stalled: true}} {
+			kind.simulate(t, period, 1, func(w *testFederation) {
+				w.run()
+				w.until(3, 0.05)
+				w.do(func() { w.halted = true })
+				w.set(stall, everyone...)
+				w.until(12, 0.05)
+				entry := w.client.Status().Entry
+				w.set(serverBehaviour{dead: true}, allBut([]int{entry})...)
+				for range 10 * period / time.Second {
+					time.Sleep(time.Second)
+					if s := w.client.Status(); s.Entry != entry || !s.Stalled || s.Problem != nil {
+						t.Errorf("while server %d still answers: %+v", entry, s)
+						return
+					}
+				}
+				w.set(serverBehaviour{paused: true}, entry)
+				time.Sleep(5 * period)
+				if s := w.client.Status(); s.Entry != 0 || s.Problem != client.ErrUnreachable {
+					t.Errorf("with no line: entry %d, stalled %v, problem %v", s.Entry, s.Stalled, s.Problem)
+				}
+			})
+		}
+	}
+}

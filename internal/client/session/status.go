@@ -121,8 +121,8 @@ func (r *reporter) diagnose() (stalled bool, problem error) {
 	return stalled, problem
 }
 
-// entryIsSilent reports whether the entry has long said nothing of an upload. By itself that may mean only a slow log.
+// entryIsSilent reports whether the entry has long said nothing of an upload or a probe. By itself that may mean only a slow log.
 func (r *reporter) entryIsSilent() bool {
 	entry := r.servers.entry
-	return entry.replyIsLate(r.clock) || entry.owesReply && !entry.hasOffer && r.clock.due(entry.uploadedAt.Add(r.longTimeout))
+	return entry.replyIsLate(r.clock) || entry.owesReply && !entry.hasOffer && r.clock.due(entry.askedAt.Add(r.longTimeout))
 }

@@ -225,7 +225,7 @@ func (c *courier) send(d *delivery, t *turn) {
 	} else {
 		t.link.oweReplyBy(c.clock.after(c.timeLeft(d) + d.round.grace))
 	}
-	t.stage, t.link.uploadedAt = sent, c.clock.now
+	t.stage, t.link.askedAt = sent, c.clock.now
 	t.link.socket.Send(messages...)
 }
 
