@@ -111,3 +111,16 @@ A model that wrote none of them read every changed test. It found these weaker, 
 | The lists of checks | Four checks had been rewritten so that the search missed them |
 
 The search also misses the limit on a peer's connections, which was not restored. `TestAPeerKeepsOnlyItsNewestConnections` tests it, in place of `TestAPeerGetsOnlySoManyConnections`.
+
+## The changes with bug 1011
+
+The first three have [their causes](bugs/bug-1011-three-tests-raced.md). The others were found by reading, and were not seen to fail. Their bugs last for ever, so waiting hides none. These verdicts are the author's.
+
+| test | change |
+| --- | --- |
+| `TestNewsOfAStallIsSpreadOut` | On one core, all must still hear in the same instant. On several, the link may gather for its 20 ms. In both, each status must now bear the time at which the stall ended |
+| `TestOnlyTheOperatorsWordOnTheNewestRoundCounts` | It judges the status that it waited for, by the same words. It also waits until no peer is ahead |
+| `TestAServerAsksAfterTheQuestion` | It asks once five servers have the enrolment or the motion, where it waited for one. That demands less, and is what the protocol promises. The part on rounds is unchanged |
+| `TestAStoppedEngineLeavesNoGoroutine` | It waits for the goroutines to end, where it slept for 3 s |
+| `TestThePageOutlastsSleep` | It waits for "Published", where it slept for 5 s |
+| `TestAFrozenTerminalDoesNotKeepAPostFromBeingCancelled` | It waits for the reply while the terminal stays frozen. The start, the post and the cancelling had 5 s together |

@@ -15,6 +15,8 @@ CI refused three changes in a row, each for other tests. Five groups of tests ra
 | `TestTwoCensorsBesideADeadServerKeepNoDealerOut` | [A starting client asked only a dead server and two censors](bugs/bug-601-dead-backup.md) |
 | `TestASlowLogCostsNoRoundUnlessClientsWereKeptOut` | [A round saw a block before the outage that it ended](bugs/bug-790-outage-seen-late.md) |
 | `TestPostsComeOutAgainFromOneSoundDisk` | [The test raced the servers](bugs/bug-740-test-raced-lost-roots.md) |
+| `TestInBrowsers`, with no network | Probably [a line that was lost in a stall](bugs/bug-1010-line-lost-in-a-stall.md) |
+| Three tests of the server | [They raced it](bugs/bug-1011-three-tests-raced.md) |
 | *overfull-whole* | It ran beside *bench*, on the same cores. Its swarm was 2.5 s late for want of a core, and four clients missed a round. That the one caused the other is inferred |
 | `TestSmoke` | It ran at that load of 350, and a round took 8.1 s of 8. It is now among the drills |
 
@@ -48,5 +50,4 @@ That is not always enough. With 16 cores each, and about 60% of their time taken
 - A host that becomes crowded in the middle of a drill can still fail it. We did not excuse such runs, or play them again.
 - *floods* keeps [a limit that leaves no room](flaky-tests.md#drills).
 - The step `mutate` still gives a test five runs in which to fail. It prints `UNSTEADY` for each that needs a second, so that those can be mended and the repeats removed.
-- `TestAServerAsksAfterTheQuestion` failed once, on three crowded cores at a load of over 280. The cause is unknown.
 - The liars' requests for blocks in *exhaust* have an old version number, so they test only its refusal.

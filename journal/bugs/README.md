@@ -353,5 +353,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [991](bug-991-refused-but-changed.md) | "nothing has been changed" was false |
 | [992](bug-992-fence-lost-in-a-move.md) | A voter that moves loses its fence (open) |
 | [993](bug-993-same-number-new-protocol.md) | A new protocol had the last release's number |
+| [1010](bug-1010-line-lost-in-a-stall.md) | A client that lost its line in a stall blamed the federation |
+| [1011](bug-1011-three-tests-raced.md) | Three tests raced the servers |
 | [1030](bug-1030-feigned-queue.md) | Members who feign a queue abort any round (open) |
 | [1120](bug-1120-surge-starved-its-clients.md) | *surge* blamed the servers for clients whose own process stood still |

@@ -1,6 +1,7 @@
 package clientport
 
 import (
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,17 +10,31 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
+// A link that has made 200 writes gathers its frames for 20 ms. On several cores its writer may keep pace with the
+// statuses, and get that far. On one it finds them all queued.
 func TestNewsOfAStallIsSpreadOut(t *testing.T) {
+	t.Run("on any number of cores", func(t *testing.T) { testNewsOfAStall(t, 20*time.Millisecond) })
+	t.Run("on one core", func(t *testing.T) {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+		testNewsOfAStall(t, 0)
+	})
+}
+
+func testNewsOfAStall(t *testing.T, inTransit time.Duration) {
 	const crowd = 400
 	eachFront(t, func(t *testing.T, p *testPort, f *testFront) {
 		fed := p.fed
 		p.enrol(crowd)
-		var statuses atomic.Int64
+		var statuses, overAt, madeAtOnce atomic.Int64
 		for i := range uint32(crowd) {
 			conn := f.connect(i + 1)
 			go func() {
 				for m, err := conn.Receive(1000); err == nil; m, err = conn.Receive(1000) {
-					if time.Since(time.UnixMilli(int64(m.(*wire.Status).Now))) < 100*time.Millisecond { // it was read afresh
+					status := m.(*wire.Status)
+					if !status.Stalled && int64(status.Now) == overAt.Load() {
+						madeAtOnce.Add(1)
+					}
+					if time.Since(time.UnixMilli(int64(status.Now))) < 100*time.Millisecond { // it was read afresh
 						statuses.Add(1)
 					}
 				}
@@ -46,9 +61,10 @@ func TestNewsOfAStallIsSpreadOut(t *testing.T) {
 		if told != crowd {
 			t.Errorf("after a quarter of a period, %d of %d clients know of the stall", told, crowd)
 		}
+		overAt.Store(time.Now().UnixMilli())
 		stall(false)
-		if n := toldIn(0); n != crowd {
-			t.Errorf("%d of %d clients were told at once that it was over", n, crowd)
+		if n := toldIn(inTransit); n != crowd || madeAtOnce.Load() != crowd {
+			t.Errorf("%d of %d clients were told that it was over, and %d were sent that at once", n, crowd, madeAtOnce.Load())
 		}
 
 		stall(true)
