@@ -295,10 +295,10 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [877](bug-877-visit-clock-set-back.md) | A clock that was set back kept a visitor away |
 | [878](bug-878-visit-false-stall.md) | A late visitor said that the federation was stalled |
 | [879](bug-879-damage-while-running.md) | A damaged outbox under a running client lost its posts |
-| [880](bug-880-desk-index-flip.md) | Bug 880: a flipped bit in the desk's index hid a post (partly open) (partly open) |
-| [881](bug-881-desk-behind.md) | Bug 881: a desk that is behind does not say so (open) |
-| [882](bug-882-desk-late-text.md) | Bug 882: a text that reaches the desk late is never new (open) |
-| [883](bug-883-desk-words.md) | Bug 883: the desk misses some words as they are written (open) |
+| [880](bug-880-desk-index-flip.md) | A flipped bit in the desk's index hid a post |
+| [881](bug-881-desk-behind.md) | A desk that was behind did not say so |
+| [882](bug-882-desk-late-text.md) | A text that reached the desk late was never new |
+| [883](bug-883-desk-words.md) | The desk missed some words as they were written |
 | [885](bug-885-old-number.md) | A returning member makes its header with its old number (open) |
 | [886](bug-886-forgotten-release.md) | "Send it again" was forgotten if the tab closed within a minute |
 | [887](bug-887-stopped-extension.md) | Lock left an extension's client stopped if its window closed |
@@ -353,9 +353,15 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [991](bug-991-refused-but-changed.md) | "nothing has been changed" was false |
 | [992](bug-992-fence-lost-in-a-move.md) | A voter that moves loses its fence (open) |
 | [993](bug-993-same-number-new-protocol.md) | A new protocol had the last release's number |
+| [1010](bug-1010-line-lost-in-a-stall.md) | A client that lost its line in a stall blamed the federation |
+| [1011](bug-1011-three-tests-raced.md) | Three tests raced the servers |
 | [1030](bug-1030-feigned-queue.md) | Members who feign a queue abort any round (open) |
 | [1050](bug-1050-copy-found-again.md) | One liar could have a copy found again and again |
 | [1051](bug-1051-clock-stood-still.md) | A clock that stood still left missed rounds uncounted |
 | [1052](bug-1052-lock-before-the-new-key.md) | `lock` reported success before the outbox had its new key |
 | [1053](bug-1053-post-on-a-removed-client.md) | `post` waited for ever on a removed client |
 | [1054](bug-1054-lost-movers.md) | A reader lost servers that all moved just after an outage |
+| [1055](bug-1055-desk-dollar.md) | The desk found nothing for a search with `$` |
+| [1056](bug-1056-read-on-a-later-page.md) | "Mark as read" on a later page cleared posts that no page had shown |
+| [1057](bug-1057-unreadable-outbox.md) | A bad sector in a running client's outbox lost its posts |
+| [1120](bug-1120-surge-starved-its-clients.md) | *surge* blamed the servers for clients whose own process stood still |

@@ -1,14 +1,13 @@
-# Bug 880: a flipped bit in the desk's index hid a post (partly open)
+# A flipped bit in the desk's index hid a post
 
-**Found by** a model that wrote none of the code. It flipped one bit of a text in `index.db`. The post left every search, feed and export, with status 200 and nothing in the log.
+**Found by** a model that wrote none of the code. It flipped one bit of a text in `index.db`. The post left every search, feed and export, with status 200 and nothing in the log. So it did with a bit of FTS5's terms.
 
-**Cause.** A search looks up each text by its hash, to fold its repeats. The altered text's hash led to no line, and the search took that for a repeat.
+**Cause.** SQLite has no checksums. An altered term is another word. An altered text's hash led to no line, and the search took that for a repeat.
 
-**Fix.** A hash must lead to the same line or a later one. Otherwise the search fails, and the desk logs the error and asks for `--reindex`.
+**Fix.** The first fix checked each text's hash, which left the terms. Now each page ends in a CRC-32C, which is checked at every read. A search that meets a bad page fails, and the desk logs the error and asks for `--reindex`.
 
-**Cost.** Each search that meets the damaged text fails until then. The desk does not rebuild the index by itself.
+The driver's own way to add a layer of files has no shared write-ahead log, and no locks between processes, which `withhold` needs. So we wrap SQLite's layer, with package `unsafe`. That rests on how the driver stores functions. If that changes, no index opens, and every test of the desk fails.
 
-**Still open** (`desk-damaged-terms`). Only texts have a hash. A flipped bit in FTS5's terms hides a post in silence.
-The fix to try is a checksum on each page of the file, and a rebuild from the archive when one fails. It has not been tried.
+**Cost.** Four bytes a page, and one checksum for each read or write, which we did not time. The index has a new format, so each desk makes it again once. A damaged index is not rebuilt unasked. The write-ahead log has only SQLite's own checksums, which are read at a start.
 
-**Tests.** `TestADamagedTextInTheIndexIsNoticed`, and the marked `TestADamagedTermInTheIndexIsNoticed`.
+**Tests.** `TestADamagedTermInTheIndexIsNoticed` failed before the fix. `TestNoDamagedPageHidesAPost` damages each page in turn.
