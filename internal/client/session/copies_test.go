@@ -54,3 +54,13 @@ func TestALiarCannotChooseTheHeaderThatIsFollowed(t *testing.T) {
 		}
 	}
 }
+
+func TestHonestServersHaveACopyFoundOnce(t *testing.T) {
+	c := &copyLog{testSession: start()}
+	for server := range c.servers.peers {
+		c.report(server, 50, 7)
+	}
+	if len(c.found) != 1 {
+		t.Errorf("the posts were kept %d times", len(c.found))
+	}
+}
