@@ -50,4 +50,3 @@ That is not always enough. With 16 cores each, and about 60% of their time taken
 - A host that becomes crowded in the middle of a drill can still fail it. We did not excuse such runs, or play them again.
 - *floods* keeps [a limit that leaves no room](flaky-tests.md#drills).
 - The step `mutate` still gives a test five runs in which to fail. It prints `UNSTEADY` for each that needs a second, so that those can be mended and the repeats removed.
-- The liars' requests for blocks in *exhaust* have an old version number, so they test only its refusal.

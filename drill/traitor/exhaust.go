@@ -55,7 +55,7 @@ func (t *traitor) exhaust(ctx context.Context, peer int) {
 // blocksRequest returns a request for the blocks since a peer's second-newest snapshot.
 func (t *traitor) blocksRequest(peer int) *wire.LogRequest {
 	after := max(t.obstructor.Height(peer)/200-1, 0) * 200
-	return &wire.LogRequest{Bytes: append(binary.BigEndian.AppendUint64([]byte{1, 1}, uint64(after)), 0, 0, 0, 0)}
+	return &wire.LogRequest{Bytes: order.BlocksRequest(after)}
 }
 
 // replyWithJunk intercepts some of a peer's messages, and reports whether to close the connection.

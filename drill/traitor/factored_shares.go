@@ -258,11 +258,15 @@ func (f *factored) sendProductShare(c *peerConn, m *wire.Product) (messages []wi
 	if lie == nil {
 		return nil, false
 	}
+	end := int(m.Offset) + len(m.Bytes)
+	if <-lie.sized; 0 < lie.size && lie.size < end {
+		return nil, false // an equivocator has put it under another reveal's number
+	}
 	chunks := []wire.Product{*m}
 	if earlier := c.keptBack.Swap(nil); earlier != nil {
 		chunks = append(*earlier, *m)
 	}
-	if <-lie.sized; int(m.Offset)+len(m.Bytes) < lie.size {
+	if end < lie.size {
 		c.keptBack.Store(&chunks)
 		return nil, true
 	}

@@ -41,3 +41,17 @@ func TestEarlierChecksAreBlindToAnErrorAndTheNextIsNot(t *testing.T) {
 		checks = append(checks, next)
 	}
 }
+
+func TestALiarOutlivesAChunkThatItHasMisplaced(t *testing.T) {
+	c, ready := link(3, 1), make(chan struct{})
+	close(ready)
+	c.round.Store(1)
+	f := newFactored(c.t).(*factored)
+	f.state(1).lies[1] = &pendingLie{sized: ready, size: 4, done: ready, share: []byte("lies")}
+	if _, handled := f.sendProductShare(c, &wire.Product{Reveal: 1, Bytes: []byte("a sheet")}); handled {
+		t.Error("a chunk of the sheet was taken for one of a shorter slice")
+	}
+	if sent, _ := f.sendProductShare(c, &wire.Product{Reveal: 1, Bytes: []byte("true")}); len(sent) != 1 || string(sent[0].(*wire.Product).Bytes) != "lies" {
+		t.Errorf("the slice itself became %v", sent)
+	}
+}

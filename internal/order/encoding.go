@@ -239,6 +239,9 @@ func (r request) bytes() []byte {
 	return b.BytesOrPanic()
 }
 
+// BlocksRequest returns a request for the blocks after a height. A drill's liars flood their peers with it.
+func BlocksRequest(after int64) []byte { return request{kind: blocksRequest, height: after}.bytes() }
+
 func parseRequest(b []byte) (r request, err error) {
 	s := cryptobyte.String(b)
 	var v uint8
