@@ -119,13 +119,18 @@ func (p *program) lock(passphrase string) error {
 	return errors.Join(p.stop(), client.SetPassphrase(&p.folder, p.passphrase, passphrase))
 }
 
-// discardQueue deletes the files of a damaged queue. The outbox goes first, because without its
-// changes it could send a post that was cancelled.
-func (p *program) discardQueue() error {
-	if err := p.folder.WriteFile(folder.OutboxFile, nil); err != nil {
-		return err
+// queueProblems names the problem of each file of the queue, if it is damaged.
+var queueProblems = map[string]string{folder.OutboxFile: "queueDamaged", folder.ChangesFile: "changesDamaged"}
+
+// discardQueue deletes only those files of the queue that are damaged. An outbox that has lost its changes
+// keeps its posts for their owner's word.
+func (p *program) discardQueue() (failed error) {
+	for name := range queueProblems {
+		if _, err := p.folder.ReadFile(name); errors.Is(err, abfile.ErrDamaged) {
+			failed = errors.Join(failed, p.folder.WriteFile(name, nil))
+		}
 	}
-	return p.folder.WriteFile(folder.ChangesFile, nil)
+	return failed
 }
 
 // hasEnded reports whether three servers say that the key can never take part.
@@ -205,9 +210,8 @@ func (p *program) start(r request) (unspent bool, err error) {
 
 // problemName returns the name of the sentence in loader-words.js that explains err.
 func problemName(err error) string {
-	if file, ok := errors.AsType[*fs.PathError](err); ok && file.Err == abfile.ErrDamaged &&
-		(file.Path == folder.OutboxFile || file.Path == folder.ChangesFile) {
-		return "queueDamaged"
+	if file, ok := errors.AsType[*fs.PathError](err); ok && file.Err == abfile.ErrDamaged && queueProblems[file.Path] != "" {
+		return queueProblems[file.Path]
 	}
 	for known, name := range map[error]string{
 		errLink: "damaged", errForeign: "foreign",

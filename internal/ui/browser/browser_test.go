@@ -38,6 +38,7 @@ func TestInBrowsers(t *testing.T) {
 		"a newsroom's page has guards":   guards,
 		"closing too soon":               closingTooSoon,
 		"a damaged queue":                damagedQueue,
+		"damaged changes":                damagedChanges,
 		"two tabs":                       twoTabs,
 		"a passphrase":                   passphrase,
 		"links that do not work":         badLinks,
@@ -236,15 +237,13 @@ func TestAfterAClosedTabThePageSaysToCancelAgain(t *testing.T) {
 	p.sees("Cancelled.")
 }
 
-func damagedQueue(t *testing.T, r *testFederation) {
-	p := newPhone(t)
-	p.open(r.link())
-	p.await(chromium.Connected)
+// reopenDamaged stops the client, damages one of its files, and starts it again.
+func (p phone) reopenDamaged(site, file string) {
 	p.visit("about:blank")
-	p.visit(r.page)
+	p.visit(site)
 	// It is tried until the worker has let go of the files.
 	p.await(`navigator.storage.getDirectory().then(async (root) => {
-		for (const name of ["outbox.0", "outbox.1"]) {
+		for (const name of ["` + file + `.0", "` + file + `.1"]) {
 			const file = await (await root.getFileHandle(name)).createWritable({keepExistingData: true});
 			await file.write("damage");
 			await file.close();
@@ -252,6 +251,30 @@ func damagedQueue(t *testing.T, r *testFederation) {
 		return true;
 	}).catch(() => false)`)
 	p.press("#begin")
+}
+
+func damagedChanges(t *testing.T, r *testFederation) {
+	site := host(t, r.Federation, r.Federation.Newsrooms[0], browser.Options{})
+	p := newPhone(t)
+	p.open(r.Invite(r.serials.Add(1)).Link(site + "?light"))
+	p.await(chromium.Connected)
+	p.post("in the outbox")
+	p.await(`document.querySelectorAll("#mine [data-step=crowd]").length == 1`)
+	p.post("erased by a write of the outbox")
+	p.await(`document.querySelectorAll("#mine [data-step=crowd]").length == 2`)
+	p.press("#mine li:first-child .cancel")
+	p.await(`document.querySelector("#mine [data-step=cancelled]") !== null`)
+	p.reopenDamaged(site, "changes")
+	p.sees("Older posts will wait for you to decide")
+	p.press("#discard")
+	p.await(`document.querySelector("#mine [data-step=changeslost] .post")?.textContent == "in the outbox"`)
+}
+
+func damagedQueue(t *testing.T, r *testFederation) {
+	p := newPhone(t)
+	p.open(r.link())
+	p.await(chromium.Connected)
+	p.reopenDamaged(r.page, "outbox")
 	p.sees("are damaged, and cannot be sent")
 	browsertest.Screenshots(t, p.tab, "browser-damaged")
 	p.press("#discard")

@@ -137,7 +137,7 @@
       page.forgetDraft();
       show(problem, "unlock");
       $("passphrase").focus();
-    } else if (problem === "queueDamaged") {
+    } else if (problem === "queueDamaged" || problem === "changesDamaged") {
       show(problem, "discard");
       $("discard").onclick = async () => {
         showWait("starting");
