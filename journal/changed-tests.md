@@ -114,7 +114,7 @@ The search also misses the limit on a peer's connections, which was not restored
 
 ## The changes with bug 1011
 
-The first three have [their causes](bugs/bug-1011-three-tests-raced.md). The others were found by reading, and were not seen to fail. Their bugs last for ever, so waiting hides none. These verdicts are the author's.
+The first three have [their causes](bugs/bug-1011-three-tests-raced.md). The others were found by reading, and most were not seen to fail. Their bugs last for ever, so waiting hides none. These verdicts are the author's.
 
 | test | change |
 | --- | --- |
@@ -124,6 +124,10 @@ The first three have [their causes](bugs/bug-1011-three-tests-raced.md). The oth
 | `TestAStoppedEngineLeavesNoGoroutine` | It waits for the goroutines to end, where it slept for 3 s |
 | `TestThePageOutlastsSleep` | It waits for "Published", where it slept for 5 s |
 | `TestAFrozenTerminalDoesNotKeepAPostFromBeingCancelled` | It waits for the reply while the terminal stays frozen. The start, the post and the cancelling had 5 s together |
+| The two tests in `lost_votes_test.go`, and `TestTrapLostVotes` | Each waits for the hold that it judges, where it read one status. A late report changes that for a moment, and one of the two failed so under random pauses |
+| `TestStatusNamesAClientPortThatNobodyCanConnectTo` | It waits for the advice, where it read it once after five rounds. `TestAPortCountsAsShutOnlyWhileItsServerIsUp` times the probes, in virtual time |
+
+`TestAClientThatDoesNotReadDelaysNobody` failed by 20 ms when its link was made to write each frame alone. It now runs on one core, and still allows no delay.
 
 ## The changes with the desk's and the source's fixes
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -124,6 +125,7 @@ func TestAMemberPaysMoreForADealing(t *testing.T) {
 }
 
 func TestAClientThatDoesNotReadDelaysNobody(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // or the link might write each receipt alone, use up its burst, and pause
 	synctest.Test(t, func(t *testing.T) {
 		s := runFront(t, 100)
 		deaf, other, began := s.connect(1), s.connect(2), time.Now()

@@ -128,7 +128,8 @@ func TestTrapLostVotes(t *testing.T) {
 	c.wipe(7)
 	c.start(7)
 	c.wantNoVote(7)
-	if s := c.node(7).Status(); s.Hold != HeldForVotes || s.Height != height {
+	c.await("the hold", func() bool { return c.node(7).Status().Hold == HeldForVotes }) // it is another while reports are late
+	if s := c.node(7).Status(); s.Height != height {
 		t.Errorf("with the others at height %d: %+v", height, s)
 	}
 	c.resume(7)

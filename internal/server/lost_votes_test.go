@@ -33,7 +33,7 @@ func TestANeededServerAsksForTheWordOnlyWithoutItsVotes(t *testing.T) {
 	must.Get(0, os.Remove(filepath.Join(g.Home(5), homedir.ProgressFile)))
 	g.start(5)
 	g.wantWaiting(health.WaitsForVotes, 5)
-	status := g.status(5)
+	status := g.awaitWait(5, health.WaitsForVotes, 6, 7)
 	advice := strings.Join(operator.Assess(&status).Advice, "\n")
 	for _, want := range []string{"has lost its votes", "counts among the two faulty", "waits for server 6 (", "`lanternwall resume ROUND`"} {
 		if !strings.Contains(advice, want) {
@@ -57,8 +57,7 @@ func TestThreeEmptyHomesTakeTheWordAfterAPowerCut(t *testing.T) {
 		must.Get(0, os.Remove(filepath.Join(g.Home(n), homedir.ProgressFile)))
 	}
 	g.start(allServers...)
-	g.waitUntil("server 1 waits", func() bool { w := g.status(1).Waiting; return w != nil && w.Cause == health.WaitsForVotes })
-	status := g.status(1)
+	status := g.awaitWait(1, health.WaitsForVotes)
 	if advice := strings.Join(operator.Assess(&status).Advice, "\n"); !strings.Contains(advice, fmt.Sprint("--from ", newest)) {
 		t.Errorf("the advice is:\n%s", advice)
 	}

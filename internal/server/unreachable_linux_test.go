@@ -31,9 +31,9 @@ func TestStatusNamesAClientPortThatNobodyCanConnectTo(t *testing.T) {
 	}
 	g.start(allServers...)
 	g.waitPublished(4, 1, 2)
-	if !g.advises(1, "port for clients") && !g.advises(2, "port for clients") {
-		t.Error("after five rounds, neither server 1 nor its peer says that clients cannot reach it")
-	}
+	g.waitUntil("server 1 or its peer says that clients cannot reach it", func() bool {
+		return g.advises(1, "port for clients") || g.advises(2, "port for clients")
+	})
 }
 
 // A reader asks for an old round just as server 1 passes to the next era.

@@ -8,6 +8,7 @@ Only the missing reply to an upload showed that the entry's link had died. A cli
 So it kept the dead link, and told its owner that fewer than five servers were working. TCP's probes do not help behind a proxy.
 
 CI's excerpt does not show what the page said. That its federation was slow when the line was cut is inferred. In virtual time, that order of events gave this result in four cases of four.
+In Chromium, with three more servers killed before the cut, the test failed with CI's message before the fix, and got past that step after it.
 
 ## Fix
 

@@ -7,7 +7,7 @@
 Only 369 of 400 clients had heard of a stall's end in the same virtual instant. A front's link makes 200 writes at once, and then gathers frames for 20 ms, as it should.
 Usually a few writes carry all 400 statuses. When the thread that makes them is slow, each gets its own.
 
-Yielding after each status forced that: 135 of 400, and CI's second error too. The new test passes with those yields. Load alone did not repeat it.
+Yielding after each status forced that: 135 of 400, and CI's second error too. The new test's case for several cores passes with those yields. Load alone did not repeat it.
 
 ## `TestOnlyTheOperatorsWordOnTheNewestRoundCounts`
 
