@@ -23,4 +23,4 @@ A mirror's collector starts from 100%, and a server's from 150%. Both fall to ab
 
 ## Test
 
-`TestAPortFullOfUnreadRepliesKeepsTheWebInItsBudget`.
+`TestAPortFullOfUnreadRepliesKeepsTheWebInItsBudget`. A wider budget is no fix, so growth from 100 to 200 MB is marked `web-memory` again.
