@@ -65,25 +65,29 @@ func CheckDone(data string) error {
 	return err
 }
 
-// TakeOver erases the old program's log from a locked data folder, and takes down the fence. It returns
+// TakeOver has leave clear server self's locked data folder of the old program's log, and takes down the fence. It returns
 // [ErrUnprepared], and changes nothing, if that log has blocks of an era that fed does not show to have ended.
 // The rest of the folder is then as after any change of era. A crash leaves the work to be done again.
-func TakeOver(data string, fed *federation.Federation) error {
+func TakeOver(data string, fed *federation.Federation, self int, leave func(era int) error) error {
 	old, hasNew, err := readLog(data)
 	if err != nil {
 		return err
 	}
-	log, ended := filepath.Join(data, logDir), len(old) > 0
+	log, ended, lastEnded := filepath.Join(data, logDir), len(old) > 0, -1
 	for _, s := range old {
 		era := slices.IndexFunc(fed.Eras(), s.isOf)
 		if era < 0 || era == fed.Era() && s.hasBlocks {
 			return ErrUnprepared
 		}
-		ended = ended && era < fed.Era()
+		if era == fed.Era() {
+			ended = false
+		} else {
+			lastEnded = max(lastEnded, era)
+		}
 	}
 	// As at any change of era, a server that comes from an earlier one with all its votes has cast none in this one.
 	if ended && !hasNew && !order.HasLostVotes(log) {
-		if err := durable.WriteTail(filepath.Join(data, homedir.PermitFile), 0, nil); err != nil {
+		if err := durable.WriteTail(filepath.Join(data, homedir.PermitFile), 0, homedir.Permit(fed.Server(self).Order, fed.EraID())); err != nil {
 			return err
 		}
 	}
@@ -91,7 +95,9 @@ func TakeOver(data string, fed *federation.Federation) error {
 		for _, s := range old {
 			err = errors.Join(err, durable.Remove(s.path))
 		}
-	} else if len(old) > 0 {
+	} else if lastEnded >= 0 {
+		err = errors.Join(leave(lastEnded), durable.MkdirAll(log))
+	} else if len(old) > 0 { // it has no block
 		err = errors.Join(order.Erase(log), durable.MkdirAll(log))
 	}
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
 	"github.com/lanternwall/lanternwall/internal/upgrade"
@@ -179,8 +180,9 @@ func takeOverLogs(t *testing.T, format byte) {
 			must.Get(0, os.WriteFile(filepath.Join(data, name), content, 0o600))
 		}
 		before := contents(data)
+		erase := func(int) error { return order.Erase(filepath.Join(data, "log")) }
 		for range 2 {
-			err, after := upgrade.TakeOver(data, c.fed.Federation), contents(data)
+			err, after := upgrade.TakeOver(data, c.fed.Federation, 1, erase), contents(data)
 			got := strings.Join(slices.Sorted(maps.Keys(after)), " ")
 			if err == upgrade.ErrUnprepared && maps.Equal(before, after) {
 				got, err = refused, nil

@@ -36,6 +36,7 @@ type Keeper struct {
 	archive      *archive.Archive
 	file, logged List             // as last read; file stands in for one that cannot be read
 	own          List             // file, with the archive's notices
+	serials      List             // as last saved in the archive
 	applied      archive.Withheld // nil unless the archive obeys it
 }
 
@@ -47,6 +48,7 @@ func (k *Keeper) Apply(a *archive.Archive) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.archive, k.applied = a, nil
+	k.serials, _ = Load(serialsPath(a))               // or they are saved anew
 	if err := k.load(); err != nil && k.file == nil { // otherwise Watch reports it
 		return err
 	}
@@ -58,12 +60,14 @@ func (k *Keeper) load() error {
 	if err == nil {
 		k.file = list
 	}
-	k.own = k.file.withNotices(k.archive.Notices())
-	return err
+	own, serialsErr := withoutOldLiftings(k.file, k.archive)
+	k.own = own.withNotices(k.archive.Notices())
+	return errors.Join(err, serialsErr)
 }
 
 // erase applies the list that is in force, unless that has been done.
 func (k *Keeper) erase() error {
+	k.saveSerials() // Watch reports a failure, which must hold up no erasure
 	withheld := k.own.merged(k.logged).Withheld()
 	canFinish := k.archive.Unerased() != nil && archive.CheckUnshared(k.archive.Dir()) == nil
 	if k.applied != nil && maps.Equal(withheld, k.applied) && !canFinish {
@@ -105,7 +109,7 @@ func (k *Keeper) saveLearnt() error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if maps.Equal(k.file, k.own) && (k.logged == nil || maps.Equal(k.own, k.own.merged(k.logged))) {
-		return nil
+		return k.saveSerials()
 	}
 	unlock, err := Lock(k.archive.Dir())
 	if err != nil {
@@ -144,7 +148,7 @@ func (k *Keeper) Watch(ctx context.Context, log *slog.Logger) {
 		}
 		reported, failing = list, err != nil
 		if err = k.saveLearnt(); err != nil && !unsaved {
-			log.Warn("cannot add the log's withheld posts to the file; still trying", "error", err)
+			log.Warn("cannot keep the files of withheld posts up to date; still trying", "error", err)
 		}
 		unsaved = err != nil
 	}

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"errors"
+	"fmt"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -28,8 +29,13 @@ func isSecure(u *url.URL) bool {
 	return u.Scheme == "https" || u.Scheme == "http" && local
 }
 
-// WriteQR writes a link as a QR code in a PNG file, which is as secret as the link.
+// WriteQR writes a link as a QR code in a PNG file, which is as secret as the link. It replaces no file.
 func WriteQR(path, link string) error {
+	if _, state, err := durable.Lstat(path); err != nil {
+		return err
+	} else if state == durable.Present {
+		return fmt.Errorf("%s exists already, so give --qr an empty folder", path)
+	}
 	const pixelsPerSquare = 8
 	picture, err := qrcode.Encode(link, qrcode.Medium, -pixelsPerSquare)
 	if err == nil {

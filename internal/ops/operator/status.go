@@ -53,7 +53,7 @@ func Assess(s *health.Status) Report {
 		r.advise("Some published rounds are damaged on this disk. The server is fetching them again. Check the disk.")
 	}
 	if s.KeyNotOverwritten {
-		r.advise("An old sealing key was deleted, but could NOT be overwritten, so it may be left on this disk. Move to a sound disk, wipe or destroy this one, and then delete data/keys-not-overwritten.")
+		r.advise("An old sealing key, or a file in data/roots, was deleted, but could NOT be overwritten, so it may be left on this disk. Move to a sound disk, wipe or destroy this one, and then delete data/keys-not-overwritten.")
 	}
 	if s.HTTPSProblem != "" {
 		r.advise("HTTPS has no new certificate, because %s. The server tries again by itself, or at once if you restart it.",

@@ -15,11 +15,19 @@ import (
 // The folder then has that era's snapshot. Any other log may be the last copy of the true history, and is set aside.
 func leaveLog(path string, fed *federation.Federation) error {
 	era, err := eraOfLog(path, fed)
+	if errors.Is(err, order.ErrNoLog) {
+		return order.Erase(filepath.Join(path, LogDir))
+	}
+	return leaveLogOf(path, fed, era)
+}
+
+// leaveLogOf is [leaveLog] for a log of that era, which is -1 if it is not known.
+func leaveLogOf(path string, fed *federation.Federation, era int) error {
 	follows := func(later *federation.Federation) bool {
 		snapshot, _, _ := durable.Read(filepath.Join(path, eraSnapshotFile(later.Era()))) // without it, the log is kept
 		return sha256.Sum256(snapshot) == later.LastSuccession().SnapshotHash
 	}
-	if errors.Is(err, order.ErrNoLog) || era >= 0 && slices.ContainsFunc(fed.Eras()[era+1:], follows) {
+	if era >= 0 && slices.ContainsFunc(fed.Eras()[era+1:], follows) {
 		return order.Erase(filepath.Join(path, LogDir))
 	}
 	return order.SetAside(filepath.Join(path, LogDir))

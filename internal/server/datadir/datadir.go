@@ -80,7 +80,7 @@ func Open(path string, fed *federation.Federation, self int, logger *slog.Logger
 
 // takeOver clears the folder of an older program's log, or returns [upgrade.ErrUnprepared].
 func (d *Dir) takeOver(fed *federation.Federation) error {
-	err := upgrade.TakeOver(d.path, fed)
+	err := upgrade.TakeOver(d.path, fed, d.self, func(era int) error { return leaveLogOf(d.path, fed, era) })
 	if err != nil && err != upgrade.ErrUnprepared {
 		return d.Unusable(err)
 	}

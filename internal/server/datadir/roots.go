@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternwall/lanternwall/internal/server/keyring"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
 )
@@ -28,7 +29,7 @@ func (f *RoundFiles) LoadRoots(ctx context.Context, found func(file uint64, reco
 		err := forRoots(f.dir.Path(""), func(path string) error {
 			file, _ := strconv.ParseUint(filepath.Base(path), 10, 64)
 			if path != f.rootsPath(file) {
-				return shred(path) // left by a crash, while a damaged file was being mended
+				return keyring.Shred(f.dir.Path(KeysDir), path) // left by a crash, while a damaged file was being mended
 			}
 			files = append(files, file)
 			return nil
@@ -66,6 +67,9 @@ func (f *RoundFiles) openRoots(file uint64) (_ *spool.Spool, records [][]byte, e
 		if r.spool, records, lost, err = spool.Open(f.rootsPath(file), f.identity); lost > 0 {
 			f.dir.warn(RootsDir, "records failed their checksums", refetchParts)
 		}
+		if err == nil {
+			err = keyring.Note(f.dir.Path(KeysDir), r.spool.Unerased)
+		}
 	}
 	return r.spool, records, err
 }
@@ -82,11 +86,12 @@ func (f *RoundFiles) AppendRoots(ctx context.Context, file uint64, records [][]b
 
 func (f *RoundFiles) EraseRoots(ctx context.Context, file uint64) error {
 	f.roots.Delete(file)
-	return f.dir.Retry(ctx, func() error { return shred(f.rootsPath(file)) })
+	return f.dir.Retry(ctx, func() error { return keyring.Shred(f.dir.Path(KeysDir), f.rootsPath(file)) })
 }
 
 // eraseRoots destroys all roots in the data folder at path.
 func eraseRoots(path string) error {
+	shred := func(file string) error { return keyring.Shred(filepath.Join(path, KeysDir), file) }
 	return errors.Join(forRoots(path, shred), durable.Remove(filepath.Join(path, RootsDir)))
 }
 
@@ -94,7 +99,9 @@ func eraseRoots(path string) error {
 func forRoots(path string, f func(path string) error) error {
 	files, _, err := durable.List(filepath.Join(path, RootsDir))
 	for _, file := range files {
-		err = errors.Join(err, f(filepath.Join(path, RootsDir, file.Name())))
+		if !file.IsDir() { // such as lost+found
+			err = errors.Join(err, f(filepath.Join(path, RootsDir, file.Name())))
+		}
 	}
 	return err
 }

@@ -6,10 +6,12 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/roots"
+	"github.com/lanternwall/lanternwall/internal/server/keyring"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
@@ -92,6 +94,26 @@ func TestRootsAreOverwrittenWheneverTheirFileGoes(t *testing.T) {
 		}
 		if left := must.Get(io.ReadAll(old)); len(left) == 0 || bytes.Count(left, []byte{0}) != len(left) {
 			t.Errorf("%s: the file was not overwritten", name)
+		}
+	}
+}
+
+// A link stands for a file that can be removed, but not written.
+func TestRootsThatWereNotOverwrittenAreReported(t *testing.T) {
+	for name, act := range map[string]func(*dealtFolder) error{
+		"grown old":    func(f *dealtFolder) error { s := f.start(); s.StepTo(15); return s.ReplaceOld(t.Context()) },
+		"a past era's": func(f *dealtFolder) error { return EraseAllEras(f.path, anyFederation) },
+		"a stray copy": func(f *dealtFolder) error { return os.Rename(f.file, f.file+".new") },
+		"damaged":      func(f *dealtFolder) error { return os.WriteFile(f.file, must.Get(os.ReadFile(f.file))[1:], 0o600) },
+	} {
+		f, elsewhere := newDealtFolder(t), filepath.Join(t.TempDir(), "roots")
+		must.Get(0, os.Rename(f.file, elsewhere))
+		if err := os.Symlink(elsewhere, f.file); err != nil {
+			t.Skip(err)
+		}
+		must.Get(0, act(f))
+		if f.start(); !must.Get(keyring.Open(f.dir.Path(KeysDir), 0)).NotOverwritten() {
+			t.Errorf("%s: nobody is told", name)
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/submission/fast"
@@ -26,8 +25,6 @@ const noteSuffix = "-not-overwritten"
 type Keyring struct {
 	dir string
 	era int
-
-	unnoted atomic.Bool // a key was not overwritten, and no note of that could be saved
 
 	mu   sync.RWMutex
 	keys []key // copy-on-write
@@ -71,22 +68,33 @@ func Open(dir string, era int) (*Keyring, error) {
 	return k, nil
 }
 
-// shred removes a key's file, even if it cannot be overwritten: the key is safer without a name.
-func (k *Keyring) shred(path string) error {
-	err := durable.ShredOrFail(path, func() error { return durable.Remove(path) })
+func (k *Keyring) shred(path string) error { return Shred(k.dir, path) }
+
+// Shred removes a secret's file, even if it cannot be overwritten: the secret is safer without a name.
+// The keyring in dir then reports that.
+func Shred(dir, path string) error {
+	return Note(dir, durable.ShredOrFail(path, func() error { return durable.Remove(path) }))
+}
+
+// unnoted has the keyrings' folders for which a note could not be saved.
+var unnoted sync.Map
+
+// Note turns [durable.ErrNotOverwritten] into a report by the keyring in dir. It returns any other error.
+func Note(dir string, err error) error {
 	if !errors.Is(err, durable.ErrNotOverwritten) {
 		return err
 	}
-	if durable.WriteFile(k.dir+noteSuffix, nil) != nil {
-		k.unnoted.Store(true)
+	if durable.WriteFile(dir+noteSuffix, nil) != nil {
+		unnoted.Store(dir, true)
 	}
 	return nil
 }
 
-// NotOverwritten reports whether an erased key may be left on the disk. That lasts until the operator deletes the note of it.
+// NotOverwritten reports whether an erased key or root may be left on the disk. That lasts until the operator deletes the note of it.
 func (k *Keyring) NotOverwritten() bool {
 	_, note, _ := durable.Lstat(k.dir + noteSuffix)
-	return note != durable.Absent || k.unnoted.Load()
+	_, unsaved := unnoted.Load(k.dir)
+	return note != durable.Absent || unsaved
 }
 
 func fileName(era int, serial uint64) string {

@@ -23,6 +23,9 @@ import (
 
 // A Spool is safe for concurrent use. It holds no file open between calls.
 type Spool struct {
+	// Unerased is [durable.ErrNotOverwritten] if Open replaced a damaged file, whose bytes may be left on the disk.
+	Unerased error
+
 	path string
 	salt Salt
 
@@ -52,10 +55,13 @@ func Open(path string, secret []byte) (s *Spool, records [][]byte, corruptRanges
 	if lost {
 		corruptRanges = max(1, corruptRanges)
 	}
+	var unerased error
 	if corruptRanges > 0 {
 		mended := salt.Frame(nil, records...)
 		defer clear(mended)
-		if err := durable.Shred(path, func() error { return durable.WriteFile(path, mended) }); err != nil {
+		if err := durable.ShredOrFail(path, func() error { return durable.WriteFile(path, mended) }); errors.Is(err, durable.ErrNotOverwritten) {
+			unerased = err
+		} else if err != nil {
 			return nil, nil, corruptRanges, err
 		}
 	}
@@ -66,7 +72,7 @@ func Open(path string, secret []byte) (s *Spool, records [][]byte, corruptRanges
 			return nil, nil, corruptRanges, err
 		}
 	}
-	return &Spool{path: path, salt: salt, end: size(records)}, records, corruptRanges, nil
+	return &Spool{Unerased: unerased, path: path, salt: salt, end: size(records)}, records, corruptRanges, nil
 }
 
 // scan returns the intact records, and how many corrupt ranges come before the last of them.
