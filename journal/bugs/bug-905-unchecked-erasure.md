@@ -15,7 +15,7 @@ Keeping the key's file in order to try again would leave it easier to read, and 
 
 ## Cost
 
-On Windows, where no key is overwritten, `status` always says so. A failure to overwrite old roots is still not reported.
+On Windows, where no key is overwritten, `status` always says so. Old roots are [bug 1082](bug-1082-roots-not-overwritten.md).
 
 ## Test
 
