@@ -16,13 +16,14 @@ import (
 // crash can bring that about. Only another copy of the folder can.
 type copyFinder struct {
 	*timing
-	clock    *clock
-	jitter   jitter
-	schedule *schedule
-	servers  *serverPool
-	dealer   *dealer
-	fed      *federation.Federation
-	queue    Queue
+	clock      *clock
+	jitter     jitter
+	schedule   *schedule
+	membership *membership
+	servers    *serverPool
+	dealer     *dealer
+	fed        *federation.Federation
+	queue      Queue
 
 	reports  perServer[*wire.Status] // the latest
 	askAt    perServer[time.Time]    // a server that has been asked is not asked again before then
@@ -138,10 +139,11 @@ func (c *copyFinder) reportsCopy(p *peer) bool {
 
 // clears reports whether a server knows of no copy, and is recent enough to speak for the time before a round.
 // A round in which a lost outbox took part gets no second header.
+// The server must agree with the client's number too, or the round's one header could go out under a lost number.
 func (c *copyFinder) clears(p *peer, round uint64) bool {
 	report := *c.reports.of(p)
 	return report != nil && !report.Stalled && report.Next >= max(round+1-c.lag, c.unseen) && report.Last.Round < round &&
-		!c.reportsCopy(p)
+		!c.reportsCopy(p) && !c.membership.disputedIn(report)
 }
 
 func (c *copyFinder) countClearing(round uint64) int {

@@ -68,8 +68,10 @@ func (m *membership) isRejoining(l *Link) bool {
 }
 
 // disputedBy reports whether a server says that the client's number is wrong, or has expired.
-func (m *membership) disputedBy(l *Link) bool {
-	return l.hasStanding(federation.Expired) || m.confirmed && l.hasStanding(federation.Enrolled) && l.status.Client != m.number
+func (m *membership) disputedBy(l *Link) bool { return l.hasStatus() && m.disputedIn(l.status) }
+
+func (m *membership) disputedIn(s *wire.Status) bool {
+	return s.Standing == federation.Expired || m.confirmed && s.Standing == federation.Enrolled && s.Client != m.number
 }
 
 // onStatus changes the client's number to the one that three servers report. A stalled server

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -16,7 +15,6 @@ func (dormantQueue) Unsent() uint64 { return 2 }
 
 // The entry was taken as better than none. Its ledger has stood still since before the member expired.
 func TestAnExpiredMemberMakesNoHeaderOnAStalledEntrysWord(t *testing.T) {
-	knownbug.Mark(t, "old-number")
 	const round, oldNumber = 7, 3
 	times, c, pool := &timing{long: true, lag: 1}, &clock{now: time.Unix(1, 0)}, new(serverPool)
 	m := &membership{timing: times, clock: c, number: oldNumber, confirmed: true}
@@ -26,7 +24,7 @@ func TestAnExpiredMemberMakesNoHeaderOnAStalledEntrysWord(t *testing.T) {
 		schedule:  &schedule{timing: times, clock: c, next: round},
 		entry:     &entryChooser{timing: times, clock: c, membership: m, servers: pool},
 		clockSync: &clockSync{timing: times, clock: c, servers: pool},
-		copies:    &copyFinder{timing: times, clock: c, servers: pool, dealer: d, fed: new(federation.Federation), queue: dormantQueue{}},
+		copies:    &copyFinder{timing: times, clock: c, membership: m, servers: pool, dealer: d, fed: new(federation.Federation), queue: dormantQueue{}},
 	}
 	hear := func(status wire.Status) *Link {
 		p := &peer{server: len(pool.peers) + 1}
@@ -46,5 +44,16 @@ func TestAnExpiredMemberMakesNoHeaderOnAStalledEntrysWord(t *testing.T) {
 	}
 	if pool.entry = stalled; u.isTimeToBuild(r) {
 		t.Error("it makes the round's one header with its old number, though three servers call it expired")
+	}
+	hear(wire.Status{Standing: federation.Enrolled, Client: oldNumber, Next: round})
+	if pool.entry = hear(wire.Status{Standing: federation.Enrolled, Client: oldNumber, Next: round}); u.isTimeToBuild(r) {
+		t.Error("it makes that header on the word of two liars")
+	}
+	for i, p := range pool.peers[1 : 1+MinAgreeing] { // they take the member back
+		pool.entry, p.link.status = p.link, &wire.Status{Standing: federation.Enrolled, Client: oldNumber + 1, Next: round}
+		m.onStatus(p.link)
+		if u.copies.onStatus(p.link); u.isTimeToBuild(r) != (i+1 == MinAgreeing) {
+			t.Errorf("with %d reports of its new number, it builds: %v", i+1, u.isTimeToBuild(r))
+		}
 	}
 }
