@@ -24,12 +24,13 @@ type delivery struct {
 	round      *pendingRound
 	submission *submission.Submission // nil before it is built, and once it is of no use
 
-	startAt     time.Time     // of the first turn
-	span        time.Duration // from then to the deadline
-	firstServer *peer         // had that turn
-	askedRest   bool
-	bodiesSent  int
-	turns       perServer[turn] // each server's latest
+	startAt      time.Time     // of the first turn
+	span         time.Duration // from then to the deadline
+	firstServer  *peer         // had that turn
+	hasHeadStart bool          // its turns are as short as any client's, so the third has all the time that is gained
+	askedRest    bool
+	bodiesSent   int
+	turns        perServer[turn] // each server's latest
 }
 
 // A turn is one server's chance to take a submission, and to bring its receipts.
@@ -132,6 +133,9 @@ func (c *courier) advance(d *delivery) {
 // isRunning reports whether a server still has the client's line to itself.
 func (c *courier) isRunning(d *delivery, t *turn) bool {
 	length := c.turnTime(d.span)
+	if d.hasHeadStart {
+		length = c.turnTime(min(d.span, c.reserve))
+	}
 	if t.isRepeat {
 		length = c.minTurn // or a censor that first declined could have the rest of the round
 	} else if t.stage < sent && len(d.submission.Body) > 0 {

@@ -1,0 +1,53 @@
+package session
+
+import "time"
+
+// Two censors can put off reading their uploads until the third server has the line. So the third turn of a large upload
+// needs room for three, which a head start gives it (docs/implementation/client-timing.md, "Getting into a round").
+// A whole crowd must not take one at once, since the spread is there to spare the servers.
+
+const (
+	// headStartShare is how many times narrower the spread is for those with a head start.
+	headStartShare = 16
+	// slowByte is how long a byte takes at 1 Mbit/s. On a faster line, three bodies fit in any third turn.
+	slowByte = 8 * time.Microsecond
+	// buffered is about how much of a body the kernel takes at once.
+	buffered = 64 << 10
+)
+
+// An uplink has the best speed at which a body has lately left. The latest would not do: busy servers make every line seem slow.
+type uplink struct {
+	perByte    time.Duration
+	measuredAt time.Time
+}
+
+// measure takes in a body of so many bytes, which a link has delivered.
+func (k *uplink) measure(l *Link, bytes int, now time.Time) {
+	if bytes < 2*buffered {
+		return
+	}
+	lastWrite, _ := l.socket.Progress()
+	perByte := lastWrite.Sub(l.uploadedAt) / time.Duration(bytes-buffered)
+	if k.measuredAt.IsZero() || perByte < k.perByte || now.Sub(k.measuredAt) > time.Hour {
+		k.perByte, k.measuredAt = perByte, now
+	}
+}
+
+// onSaved notes that a link has brought an upload's fifth receipt.
+func (u *uploader) onSaved(up *upload, l *Link) {
+	u.afterSaved = up.round.number + 1
+	if t := up.turns.of(l.peer); up.submission != nil && t.link == l && t.hasBody {
+		u.uplink.measure(l, len(up.submission.Body), u.clock.now)
+	}
+}
+
+// giveHeadStart moves an upload's time up to the cut-off, if its body will be slow, or it renews a dealing. Renewals are spread over
+// many rounds. A crowd deals all at once only after a round that it was not in.
+func (u *uploader) giveHeadStart(up *upload) {
+	r := up.round
+	renews := u.afterSaved == r.number && u.dealer.isDue(r.number)
+	if !up.hasHeadStart && u.length == u.period && (renews || u.uplink.perByte > slowByte) {
+		cutOff := u.cutOff(r.terms)
+		up.hasHeadStart, r.uploadAt = true, cutOff.Add(r.uploadAt.Sub(cutOff)/headStartShare)
+	}
+}
