@@ -166,6 +166,9 @@ func (c *closing) awaitJudged(forLastTwo, longest time.Duration) bool {
 		}
 	}
 	due := slices.Clone(r.batches.active)
+	waiting, cancel := context.WithCancel(r.Open)
+	defer cancel()
+	r.batches.bypassEntries(waiting, due, forLastTwo/2)
 	for {
 		lacking, limit := r.batches.lacking(due), longest
 		if lacking <= federation.Faulty {

@@ -83,7 +83,7 @@ func (h *Host) askForRoots(ctx context.Context, round uint64, dealings [][32]byt
 		a := &repairAttempt{Host: h, request: &wire.WantRoots{Round: round}}
 		a.take(own)
 		r.waiting = slices.DeleteFunc(r.waiting, func(w *rootsWanted) bool { return w == own || a.take(w) })
-		a.settled, a.over = a.run(ctx), true
+		a.settled, a.over = a.run(ctx, h.Others, federation.Faulty+1), true
 		a.ended.Broadcast()
 	}
 	r.waiting = slices.DeleteFunc(r.waiting, func(w *rootsWanted) bool { return w == own })
@@ -101,7 +101,8 @@ func (a *repairAttempt) take(w *rootsWanted) bool {
 	return true
 }
 
-func (a *repairAttempt) run(ctx context.Context) (settled bool) {
+// run asks so many of the holders at once, and the others as it must.
+func (a *repairAttempt) run(ctx context.Context, holders []int, atOnce int) (settled bool) {
 	m, peers, began := a.request, &a.repairs.peers, a.Now()
 	if m.Round < a.firstUnpublished() { // no peer would reply, and a long repair must go on to the next round
 		return false
@@ -111,8 +112,8 @@ func (a *repairAttempt) run(ctx context.Context) (settled bool) {
 		a.collector = roots.NewCollector(a.Federation.ID(), a.Self, m)
 	})
 	a.Hedge(ctx, HedgedRequest{
-		Peers:   slices.SortedStableFunc(slices.Values(a.Others), func(a, b int) int { return cmp.Compare(peers[a-1].took, peers[b-1].took) }),
-		Initial: federation.Faulty + 1,
+		Peers:   slices.SortedStableFunc(slices.Values(holders), func(a, b int) int { return cmp.Compare(peers[a-1].took, peers[b-1].took) }),
+		Initial: atOnce,
 		Grace:   2*HedgeDelay + time.Duration(len(m.Dealings))*gracePerDealing,
 		Done:    func() bool { return len(a.repaired) == len(m.Dealings) },
 		Request: a.ask,

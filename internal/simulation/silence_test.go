@@ -224,15 +224,52 @@ func TestCensorsGainNothingByLossesThatNobodyNotices(t *testing.T) {
 	slowtest.Mark(t)
 	for _, deals := range []bool{false, true} {
 		t.Run(fmt.Sprint("dealing ", deals), func(t *testing.T) {
-			if deals {
-				knownbug.Mark(t, "unnoticed-loss")
-			}
 			playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
 				if deals {
 					w.dealAgain(w.clients[:2]...)
 				}
 				w.unheard = func(c *client, server int) bool { return c.number <= 2 && server != 1 }
 				w.drops = func(from, to int, m wire.Message) bool { _, is := m.(*wire.Batch); return is && from == 1 && to == 5 }
+				w.leaveOut(func(client uint32) bool { return client <= 2 })
+				w.wantEveryone(8)
+			})
+		})
+	}
+}
+
+// Server 5 gets no batch or fragment from the only entry of two clients. Roots come from only some of its peers.
+// The censors may also hold back batches of their own, until server 5 is about to give up on the last two entries.
+func TestCensorsGainNothingByAServerThatIsCutOffFromAnEntry(t *testing.T) {
+	slowtest.Mark(t)
+	for name, c := range map[string]struct {
+		kind      federation.Tables
+		reaches   []int
+		holdsBack bool
+	}{
+		"three holders":                 {federation.Factored, []int{2, 3, 4}, false},
+		"the censors' batches are late": {federation.Factored, []int{2, 3, 4}, true},
+		"two holders":                   {federation.Factored, []int{3, 4}, false},
+		"whole tables":                  {federation.Whole, []int{2, 3, 4}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if c.kind == federation.Whole || len(c.reaches) <= federation.Faulty {
+				knownbug.Mark(t, "unnoticed-loss")
+			}
+			playQuiet(t, "", c.kind, 8, 2, func(w *testCluster) {
+				w.dealAgain(w.clients[:2]...)
+				w.unheard = func(sender *client, server int) bool {
+					return sender.number <= 2 && server != 1 && (server < 6 || !c.holdsBack)
+				}
+				lateUntil := w.rounds[4].Terms.Deadline.Add(period / 3)
+				w.drops = func(from, to int, m wire.Message) bool {
+					switch m.(type) {
+					case *wire.Batch, *wire.Fragment:
+						return to == 5 && (from == 1 || from >= 6 && c.holdsBack && w.now.Before(lateUntil))
+					case *wire.Roots:
+						return to == 5 && !slices.Contains(c.reaches, from) && w.rounds[4].Closed.IsZero()
+					}
+					return false
+				}
 				w.leaveOut(func(client uint32) bool { return client <= 2 })
 				w.wantEveryone(8)
 			})
