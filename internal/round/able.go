@@ -64,8 +64,8 @@ func (r *Round) isJudging() bool {
 
 // isFit reports whether the server has made up for all that it may have lost of an open round.
 func (r *Round) isFit() bool {
-	return r.loaded && r.canUnseal(r.Number, r.Terms) && !r.hasJustReplacedKey() && !r.lacksSeeds(r.bucketsAtStart) &&
-		!r.isRepairingStanding()
+	return r.loaded && r.keyIsSettled && r.canUnseal(r.Number, r.Terms) && !r.hasJustReplacedKey() &&
+		!r.lacksSeeds(r.bucketsAtStart) && !r.isRepairingStanding()
 }
 
 // awaitFit takes the place of [closing.watchUploads] in a long round. A break near the deadline only delays the close.

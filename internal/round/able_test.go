@@ -10,7 +10,6 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -145,7 +144,6 @@ func TestARebuiltServerSignsANewKeyOnlyInALongRound(t *testing.T) {
 }
 
 func TestAServerRestoredAfterARebuildKnowsThatItLacksItsKey(t *testing.T) {
-	knownbug.Mark(t, "restored-key")
 	usePeriod(t, 24*time.Hour)
 	withServer(t, "long", func(s *testServer) {
 		backup := s.config.Secret
@@ -163,6 +161,10 @@ func TestAServerRestoredAfterARebuildKnowsThatItLacksItsKey(t *testing.T) {
 		s.restart()
 		if s.log(ledger.SealingKey{Serial: 3, Key: []byte("key 3")}, 1); s.NewKeys()[0] == nil && !s.LacksKey() {
 			s.T.Error("it neither replaces the key that clients seal to, nor says that it lacks one")
+		}
+		s.config.KeyGapAfter = func(public []byte) bool { return string(public) != "key 3" }
+		if s.restart(); s.NewKeys()[0] == nil || s.NewKeys()[0].Serial != 3 {
+			s.T.Error("after one more restart it has forgotten that clients need its newest key")
 		}
 	})
 }

@@ -82,7 +82,7 @@ func (h *Host) ownKeys() (k ownKeys) {
 
 // canUnseal reports whether this server has a key to which clients seal in a round.
 func (h *Host) canUnseal(round uint64, terms record.Terms) bool {
-	return len(h.secrets(round, terms)) > 0
+	return slices.ContainsFunc(h.announcedKeys(round, terms), func(key []byte) bool { return h.Secret(key) != nil })
 }
 
 // LacksKey reports whether the server could not open the submissions to an open round, or to the

@@ -12,9 +12,10 @@ import (
 // A server that is rebuilt in a long round cannot wait for terms that name its new sealing key. It
 // signs that key, and every server passes it on to clients. See "New keys" in docs/long-rounds.md.
 
-// replaceKey puts a new key in the feed, if the server lacks the one in the round's terms.
+// replaceKey puts a new key in the feed, if clients may be sealing to one that the server lacks.
 func (r *Round) replaceKey() {
-	if !r.Federation.Long() || r.Secret(r.Terms.SealingKeys[r.Self-1]) != nil {
+	defer func() { r.keyIsSettled = true }()
+	if !r.Federation.Long() || r.Until(r.Open, &r.hostChanged, r.Log.CaughtUp) != nil || !r.mayLackClientsKey() {
 		return
 	}
 	r.Until(r.Open, &r.hostChanged, func() bool { return r.Secret(r.ownKeys().newest) != nil })
@@ -30,6 +31,13 @@ func (r *Round) replaceKey() {
 	}
 	r.hearNewKey(r.Self, m)
 	r.appendToFeed(m)
+}
+
+// mayLackClientsKey reports whether the server lacks the key in the round's terms, or any later one.
+// It may have signed that, and no restored disk would say so.
+func (r *Round) mayLackClientsKey() bool {
+	named := r.Terms.SealingKeys[r.Self-1]
+	return r.Secret(named) == nil || r.Secret(r.ownKeys().newest) == nil || r.KeyGapAfter != nil && r.KeyGapAfter(named)
 }
 
 func (r *Round) hearNewKey(from int, m *wire.NewKey) error {
@@ -48,11 +56,25 @@ func (h *Host) hasJustReplacedKey() bool {
 	return !h.replacedKeyAt.IsZero() && h.Since(h.replacedKeyAt) < ledger.LapseAfter
 }
 
-// secrets returns those of this server's sealing keys to which a client may have sealed in a round.
-func (h *Host) secrets(round uint64, terms record.Terms) []*submission.SealingSecret {
-	replaced := h.newKeys.Load().Replace(round, terms.SealingKeys)
-	secrets := slices.Compact([]*submission.SealingSecret{h.Secret(replaced[h.Self-1]), h.Secret(terms.SealingKeys[h.Self-1])})
-	return slices.DeleteFunc(secrets, func(s *submission.SealingSecret) bool { return s == nil })
+// secrets returns those of this server's sealing keys to which a client may have sealed in a round, the likeliest first.
+// It does not need the lock.
+func (h *Host) secrets(round uint64, terms record.Terms) (secrets []*submission.SealingSecret) {
+	keys := h.announcedKeys(round, terms)
+	if h.Federation.Long() { // an earlier run may have signed one, in place of a key that it could not read
+		k := h.ownKeys()
+		keys = append(append(keys, k.inUse...), k.newest)
+	}
+	for _, key := range keys {
+		if s := h.Secret(key); s != nil && !slices.Contains(secrets, s) {
+			secrets = append(secrets, s)
+		}
+	}
+	return secrets
+}
+
+// announcedKeys returns this server's key for a round, and then the one in the terms. They differ if it has signed a new one.
+func (h *Host) announcedKeys(round uint64, terms record.Terms) [][]byte {
+	return [][]byte{h.newKeys.Load().Replace(round, terms.SealingKeys)[h.Self-1], terms.SealingKeys[h.Self-1]}
 }
 
 // NewKeys returns the servers' new keys for unpublished rounds. It does not take the lock.

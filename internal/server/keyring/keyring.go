@@ -128,6 +128,23 @@ func (k *Keyring) Secret(public []byte) *submission.SealingSecret {
 	return nil
 }
 
+// GapAfter reports whether a secret is missing between that of a public key and the last one.
+func (k *Keyring) GapAfter(public []byte) bool {
+	keys := k.snapshot()
+	at := slices.IndexFunc(keys, func(key key) bool { return bytes.Equal(key.public, public) })
+	if at < 0 {
+		return true
+	}
+	first := keys[at].serial
+	last, later := first, uint64(0)
+	for _, key := range keys {
+		if key.serial > first && key.secret != nil {
+			last, later = max(last, key.serial), later+1
+		}
+	}
+	return later < last-first
+}
+
 // Public returns the public key with that serial number. If there is no such key, Public
 // first generates and saves one.
 func (k *Keyring) Public(serial uint64) ([]byte, error) {

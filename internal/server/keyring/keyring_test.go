@@ -35,3 +35,12 @@ func TestKeysLastUntilErased(t *testing.T) {
 		}
 	}
 }
+
+func TestAMissingKeyShowsAfterARestart(t *testing.T) {
+	dir := t.TempDir()
+	k := must.Get(Open(dir, 0))
+	first, third, fourth := must.Get(k.Public(1)), must.Get(k.Public(3)), must.Get(k.Public(4))
+	if k = must.Get(Open(dir, 0)); !k.GapAfter(first) || k.GapAfter(third) || k.GapAfter(fourth) {
+		t.Errorf("gaps after keys 1, 3 and 4: %v, %v, %v", k.GapAfter(first), k.GapAfter(third), k.GapAfter(fourth))
+	}
+}
