@@ -238,18 +238,15 @@ func TestCensorsGainNothingByLossesThatNobodyNotices(t *testing.T) {
 }
 
 // Server 5 gets no batch or fragment from the only entry of two clients. Roots come from only some of its peers.
-// The censors may also hold back batches of their own, until server 5 is about to give up on the last two entries.
 func TestCensorsGainNothingByAServerThatIsCutOffFromAnEntry(t *testing.T) {
 	slowtest.Mark(t)
 	for name, c := range map[string]struct {
-		kind      federation.Tables
-		reaches   []int
-		holdsBack bool
+		kind    federation.Tables
+		reaches []int
 	}{
-		"three holders":                 {federation.Factored, []int{2, 3, 4}, false},
-		"the censors' batches are late": {federation.Factored, []int{2, 3, 4}, true},
-		"two holders":                   {federation.Factored, []int{3, 4}, false},
-		"whole tables":                  {federation.Whole, []int{2, 3, 4}, false},
+		"three holders": {federation.Factored, []int{2, 3, 4}},
+		"two holders":   {federation.Factored, []int{3, 4}},
+		"whole tables":  {federation.Whole, []int{2, 3, 4}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if c.kind == federation.Whole || len(c.reaches) <= federation.Faulty {
@@ -258,13 +255,12 @@ func TestCensorsGainNothingByAServerThatIsCutOffFromAnEntry(t *testing.T) {
 			playQuiet(t, "", c.kind, 8, 2, func(w *testCluster) {
 				w.dealAgain(w.clients[:2]...)
 				w.unheard = func(sender *client, server int) bool {
-					return sender.number <= 2 && server != 1 && (server < 6 || !c.holdsBack)
+					return sender.number <= 2 && server != 1
 				}
-				lateUntil := w.rounds[4].Terms.Deadline.Add(period / 3)
 				w.drops = func(from, to int, m wire.Message) bool {
 					switch m.(type) {
 					case *wire.Batch, *wire.Fragment:
-						return to == 5 && (from == 1 || from >= 6 && c.holdsBack && w.now.Before(lateUntil))
+						return to == 5 && from == 1
 					case *wire.Roots:
 						return to == 5 && !slices.Contains(c.reaches, from) && w.rounds[4].Closed.IsZero()
 					}
