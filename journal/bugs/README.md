@@ -264,7 +264,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [825](bug-825-visit-after-a-change.md) | The first visit after a change of era was slow, and could leave no time to cancel |
 | [830, 831](bug-830-windows-wait-for-the-log.md) | Beside a faulty server, each window of a widening waited for the log. A slow peer was dialled again at every slice |
 | [790](bug-790-outage-seen-late.md) | A round could act on a block before the outage that it ended was counted |
-| [800](bug-800-restored-key.md) | A server that was rebuilt and then restored is a hidden fault for a long round (open) |
+| [800](bug-800-restored-key.md) | A server that was rebuilt and then restored is a hidden fault for a long round |
 | [850](bug-850-dash-as-text.md) | `post -` published a dash, and lost the text |
 | [851](bug-851-cancel-ignores-argument.md) | `post --cancel TEXT` erased every waiting post |
 | [852](bug-852-empty-flag.md) | An empty `--passphrase-file` made an unlocked folder |
@@ -299,7 +299,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [881](bug-881-desk-behind.md) | A desk that was behind did not say so |
 | [882](bug-882-desk-late-text.md) | A text that reached the desk late was never new |
 | [883](bug-883-desk-words.md) | The desk missed some words as they were written |
-| [885](bug-885-old-number.md) | A returning member makes its header with its old number (open) |
+| [885](bug-885-old-number.md) | A returning member makes its header with its old number |
 | [886](bug-886-forgotten-release.md) | "Send it again" was forgotten if the tab closed within a minute |
 | [887](bug-887-stopped-extension.md) | Lock left an extension's client stopped if its window closed |
 | [888](bug-888-unseen-fronts.md) | Status says "All is well" beside two peers whose fronts have failed (open) |

@@ -1,6 +1,6 @@
 # Two censors kept chosen clients out of a round
 
-This is mended, except for censors that read late on the slowest lines. That is the known issue `kept-out`.
+This is mended, except for censors that read late on the slowest lines, before the client has [a head start](#a-head-start). That is the known issue `kept-out`.
 
 ## How it showed
 
@@ -28,7 +28,7 @@ No cut-off has moved, so the rules for cancelling and retrying are as they were.
 **Short periods, and censors that hide records there.** A turn lasts 2 s at least, so three did not fit in a period under 10 s. The first two turns now end a *last turn* before the deadline, and the later servers are tried side by side.
 A client that began late does not hurry so, since the whole crowd is then late. The period can still be too short for the log: see [bug 106](bug-106-short-period.md).
 
-## What stays open
+## Censors that read late
 
 A censor can ask at once, and shut its receive window until the third server has the line. The client's kernel then sends it the rest. We found this when we attacked the fix above.
 It costs a round at 32 kbit/s with the widest table, and at 512 kbit/s with whole tables. At twice those speeds it costs none. Each miss demotes one censor.
@@ -53,6 +53,19 @@ At 512 kbit/s that cost a round in 3 of 18 tries, and at 400 kbit/s in 8. Today 
 
 Turns of 3 s also fail `TestTrapOneSlowBlockCausesNoSecondUpload`. The last fix loses a round at 32 kbit/s to censors that hold back the header instead, which today they cannot.
 
+## A head start
+
+Censors can release two more uploads into the third turn, and no more. So a client that starts at the cut-off, and keeps the shortest turns that anyone has, leaves room for all three.
+With windows shut for 3 to 13 s, missed rounds fell from 5 of 24 to none for dealings at 32 kbit/s, and from 2 of 24 to none for whole tables at 512 kbit/s.
+
+The difficulty is who gets one, since a whole crowd that starts early has lost its spread. We first meant to time the handshake. A model that reviewed that showed that it measures round trips, so that everyone on Tor would seem slow.
+
+- A whole table's body shows the line's speed, so only clients that have been slow get one.
+- A dealing fits in the kernel's buffer, and shows nothing. Every client that was in the round before gets one. Renewals are spread over many rounds, so those are few.
+
+That leaves a client's first round, a dealing after a missed round, and a line that has just become slow. In the first round, 2 of the same 48 tries miss.
+A head start costs no bytes, unless receipts are late. The second upload then comes as soon as for a client that drew the end of the spread.
+
 ## Cost
 
 See bug 29. Besides:
@@ -64,6 +77,6 @@ See bug 29. Besides:
 ## Test
 
 In `client`: `TestCensorsCostNoRoundOnARealLine`, `TestADeclineNearTheDeadlineCostsNoRound`, `TestCensorsThatAskLateCostNoRound` and `TestCensorsThatHideRecordsCostAtMostTwoRounds`. All failed before the fixes.
-Two cases of `TestCensorsThatReadLateCostNoRound` are marked.
+Two cases of `TestCensorsThatReadLateCostNoRound` fail without the head start. In `TestCensorsThatReadLateCostNoRoundWheneverTheyRead`, a client's first round is marked.
 
 The workloads `own-offers`, `dial-up-small` and `undertow-small` then passed, once each on four cores, with nobody left out. `undertow` was not played.

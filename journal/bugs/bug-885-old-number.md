@@ -1,7 +1,5 @@
 # A returning member makes its header with its old number
 
-Not mended: `old-number`.
-
 ## How it showed
 
 A model that wrote none of the code kept two real servers from writing while members expired. Those that came back and dialled such a server first kept trying, and the long round was published without them.
@@ -11,10 +9,18 @@ A model that wrote none of the code kept two real servers from writing while mem
 `uploader.isTimeToBuild` asks only whether the entry disputes the number. The entry may be a stalled server, taken as better than none, whose ledger is from before the expiry.
 The three sound servers that call the member expired even clear the header, since `copyFinder.clears` ignores a report's standing.
 
-## The fix to try
+## Fix
 
-None has been tried, for lack of time. Make no header with a number that three servers that are not stalled dispute. It must take three, or two liars could hold a client back.
+A report that disputes the number clears no round. A returning client needs three that clear, so an honest server that is up to date has agreed with its number. Five others can clear, so two liars cannot hold it back.
+
+The first idea was to make no header while three servers dispute the number. That leaves out a lying entry that the client asks first, with its accomplice and one honest server.
+
+A newcomer still takes its first number from its entry, so a liar can cost it its first round. That demotes the liar. Waiting for three to agree would never do so.
+
+## Cost
+
+No bytes. Two liars who dispute a right number cost a returning client two more dials.
 
 ## Test
 
-`TestAnExpiredMemberMakesNoHeaderOnAStalledEntrysWord`, which is marked. It shows the decision to build, and runs no round.
+`TestAnExpiredMemberMakesNoHeaderOnAStalledEntrysWord` fails without the fix, for a stalled entry and for two liars. It shows the decision to build, and runs no round. The run with real servers was not repeated.
