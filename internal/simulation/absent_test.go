@@ -143,7 +143,7 @@ func TestAnAdmissionToTheNextRoundDoesNotLetACopyRepeatAPost(t *testing.T) {
 
 		refused := w.forge(&upload{client: source, post: post, counts: true, previous: common}, 5, false)
 		w.giveOnlyTo(refused, all...)
-		w.giveOnlyTo(w.forge(&upload{client: member}, 5, false), 1, 2, 3, 4)
+		w.giveOnlyTo(w.forgeForFour(member, 5), 1, 2, 3, 4)
 		w.drops = func(from, _ int, m wire.Message) bool { v, is := m.(*wire.Vouch); return is && v.ToTheEnd && from == 7 }
 		w.runUntil(w.rounds[5].Terms.Deadline.Add(period * 3 / 10))
 

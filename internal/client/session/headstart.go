@@ -21,13 +21,13 @@ type uplink struct {
 	measuredAt time.Time
 }
 
-// measure takes in a body of so many bytes, which a link has delivered.
-func (k *uplink) measure(l *Link, bytes int, now time.Time) {
+// measure takes in a body of so many bytes, which a turn has delivered.
+func (k *uplink) measure(t *turn, bytes int, now time.Time) {
 	if bytes < 2*buffered {
 		return
 	}
-	lastWrite, _ := l.socket.Progress()
-	perByte := lastWrite.Sub(l.uploadedAt) / time.Duration(bytes-buffered)
+	lastWrite, _ := t.link.socket.Progress()
+	perByte := lastWrite.Sub(t.sentAt) / time.Duration(bytes-buffered)
 	if k.measuredAt.IsZero() || perByte < k.perByte || now.Sub(k.measuredAt) > time.Hour {
 		k.perByte, k.measuredAt = perByte, now
 	}
@@ -37,7 +37,7 @@ func (k *uplink) measure(l *Link, bytes int, now time.Time) {
 func (u *uploader) onSaved(up *upload, l *Link) {
 	u.afterSaved = up.round.number + 1
 	if t := up.turns.of(l.peer); up.submission != nil && t.link == l && t.hasBody {
-		u.uplink.measure(l, len(up.submission.Body), u.clock.now)
+		u.uplink.measure(t, len(up.submission.Body), u.clock.now)
 	}
 }
 

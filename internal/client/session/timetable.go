@@ -37,6 +37,7 @@ type delivery struct {
 type turn struct {
 	link     *Link // nil if the server has had no turn
 	began    time.Time
+	sentAt   time.Time
 	stage    stage
 	hasBody  bool
 	wasAsked bool      // whether it has the submission
@@ -229,7 +230,7 @@ func (c *courier) send(d *delivery, t *turn) {
 	} else {
 		t.link.oweReplyBy(c.clock.after(c.timeLeft(d) + d.round.grace))
 	}
-	t.stage, t.link.askedAt = sent, c.clock.now
+	t.stage, t.sentAt, t.link.askedAt = sent, c.clock.now, c.clock.now
 	t.link.socket.Send(messages...)
 }
 
