@@ -134,3 +134,7 @@ The first three have [their causes](bugs/bug-1011-three-tests-raced.md). The oth
 `TestNoOutboxOpensAcrossAChangeOfPassphrase` asked for success from a change that was cut short, which was [bug 1052](bugs/bug-1052-lock-before-the-new-key.md). It now asks for an error, and checks the rest as before.
 
 An export now fails while its desk is behind ([bug 881](bugs/bug-881-desk-behind.md)). So the desk's fixture waits until it is not, and `TestAKilledDeskLosesNothing` asks for partial exports, which are what it had before.
+
+## The changes with bug 212
+
+`TestLiarsCannotHoldARoundOpenByWithholdingNames` and `TestAnAdmissionToTheNextRoundDoesNotLetACopyRepeatAPost` need an upload that stays at four passes. Since [the bypass](bugs/bug-212-unnoticed-loss.md), withholding its batch no longer does that. So the member also spoils three MACs. They demand what they did.

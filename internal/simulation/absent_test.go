@@ -170,3 +170,12 @@ func TestAFolderIsAdmittedToTwoRoundsInEitherOrder(t *testing.T) {
 		w.wantEveryone(8)
 	})
 }
+
+// forgeForFour returns an upload whose MACs are right only for servers 1 to 4. No other passes it, even with its roots.
+func (w *testCluster) forgeForFour(member *client, round uint64) *upload {
+	u := w.forge(&upload{client: member}, round, false)
+	for i := 4; i < federation.Size; i++ {
+		u.MACs[i][0]++
+	}
+	return u
+}

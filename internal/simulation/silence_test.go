@@ -208,7 +208,7 @@ func TestLiarsCannotHoldARoundOpenByWithholdingNames(t *testing.T) {
 			_, vote := statement.(ledger.Close)
 			return vote && r.number >= 6
 		}
-		u, deadline := w.forge(&upload{client: w.takeOver(0)}, 4, false), w.rounds[4].Terms.Deadline
+		u, deadline := w.forgeForFour(w.takeOver(0), 4), w.rounds[4].Terms.Deadline
 		w.runUntil(deadline.Add(-period / 2))
 		w.giveOnlyTo(u, 1, 2, 3, 4)
 		w.wantEveryone(7)
