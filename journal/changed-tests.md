@@ -129,6 +129,9 @@ The first three have [their causes](bugs/bug-1011-three-tests-raced.md). The oth
 
 `TestAClientThatDoesNotReadDelaysNobody` failed by 20 ms when its link was made to write each frame alone. It now runs on one core, and still allows no delay.
 
+`TestLiarsCannotDrawOutARepair` failed once under random pauses. A server waits one period for a body and then hangs up, and the tests' client took that for success.
+Delaying one body by 2.2 s gave the same message. That client, which most tests of the server use, now offers again after a hang-up, but only if a period has passed.
+
 ## The changes with the desk's and the source's fixes
 
 `TestNoOutboxOpensAcrossAChangeOfPassphrase` asked for success from a change that was cut short, which was [bug 1052](bugs/bug-1052-lock-before-the-new-key.md). It now asks for an error, and checks the rest as before.

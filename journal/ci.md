@@ -49,5 +49,6 @@ That is not always enough. With 16 cores each, and about 60% of their time taken
 
 - A host that becomes crowded in the middle of a drill can still fail it. We did not excuse such runs, or play them again.
 - `TestSixSoundServersGoOnWithinTwoPeriodsOfTheWord` allows 4 s of real time. It failed once on four shared cores, under forced pauses of up to 3.5 s. It needs a virtual clock.
+  `TestRoundsComeAgainAfterThreeClocksJumpedAhead` failed in that run too, when its log stood still for about 30 s. Want of CPU is inferred: each passed twice with the same pauses on free cores.
 - *floods* keeps [a limit that leaves no room](flaky-tests.md#drills).
 - The step `mutate` still gives a test five runs in which to fail. It prints `UNSTEADY` for each that needs a second, so that those can be mended and the repeats removed.

@@ -173,6 +173,7 @@ func awaitReply(conn wire.Conn) (_ wire.Conn, reply wire.Reply) {
 		case *wire.Receipt:
 			rest.unread = append(rest.unread, m)
 		case *wire.Keys, nil:
+			rest.ended = m == nil
 			return rest, reply
 		}
 	}
@@ -182,6 +183,7 @@ func awaitReply(conn wire.Conn) (_ wire.Conn, reply wire.Reply) {
 type rewoundConn struct {
 	wire.Conn
 	unread []wire.Message
+	ended  bool // before the server had dealt with the upload
 }
 
 func (c *rewoundConn) Receive(limit int) (m wire.Message, err error) {
@@ -195,7 +197,11 @@ func (c *rewoundConn) Receive(limit int) (m wire.Message, err error) {
 // upload offers until server n is in a state to decide.
 func (s *manualClient) upload(n int, sub *submission.Submission) (conn wire.Conn, reply wire.Reply) {
 	s.g.waitUntil("the entry is ready", func() bool {
+		began := time.Now()
 		conn, reply = s.offer(n, sub)
+		if rest, ok := conn.(*rewoundConn); ok && rest.ended && time.Since(began) >= s.g.fed.Period {
+			return false // a server waits a period for a body, and then hangs up
+		}
 		return reply != wire.Stalled && reply != wire.Early
 	})
 	return conn, reply
