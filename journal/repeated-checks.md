@@ -380,5 +380,4 @@ The testers of that commit, and of the fixes after it, left these leads. Unless 
 - A server that is given a later `federation.toml` by hand [compares no ledgers](bugs/bug-1080-upgrade-erased-a-log.md).
 - An empty permit from an older `init` counts for any key.
 - Statuses to an expired member clear a round, but carry no new keys.
-- Seen twice: a server that restarts on a full disk, with a withholding not yet applied, exits.
 - Seen once each: five emptied disks stayed `repairing` through the next long round.

@@ -31,6 +31,7 @@ const (
 type Keeper struct {
 	path      string
 	confirmed atomic.Bool
+	failure   atomic.Value // a string
 
 	mu           sync.Mutex
 	archive      *archive.Archive
@@ -39,6 +40,9 @@ type Keeper struct {
 	serials      List             // as last saved in the archive
 	applied      archive.Withheld // nil unless the archive obeys it
 }
+
+// ErrNotApplied means that the list is sound, but that the archive could not be made to obey it.
+var ErrNotApplied = errors.New("cannot erase the posts")
 
 // NewKeeper returns a keeper of the list at path.
 func NewKeeper(path string) *Keeper { return &Keeper{path: path} }
@@ -75,8 +79,11 @@ func (k *Keeper) erase() error {
 	}
 	k.applied = nil
 	if err := k.archive.Withhold(withheld); err != nil && !errors.Is(err, archive.ErrShared) {
-		return fmt.Errorf("cannot erase the posts in %s (%w): make room on the disk, or repair it", k.path, err)
+		err = fmt.Errorf("%w in %s (%w): make room on the disk, or repair it", ErrNotApplied, k.path, err)
+		k.failure.Store(err.Error())
+		return err
 	}
+	k.failure.Store("")
 	k.applied = withheld
 	return nil
 }
@@ -91,6 +98,12 @@ func (k *Keeper) Learn(logged List) (unlogged List) {
 		k.confirmed.Store(true)
 	}
 	return k.own.Unlogged(logged)
+}
+
+// Failure says why the last attempt to apply the list failed, if it did.
+func (k *Keeper) Failure() string {
+	why, _ := k.failure.Load().(string)
+	return why
 }
 
 // Confirmed reports whether the list of a current ledger has ever been applied.

@@ -370,3 +370,4 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1081](bug-1081-restored-lifting.md) | A restored list lifted a mirror's later withholding |
 | [1082](bug-1082-roots-not-overwritten.md) | Nobody was told when old roots could not be overwritten |
 | [1083](bug-1083-qr-replaced-a-file.md) | `invite --qr` replaced a picture |
+| [1084](bug-1084-failed-withholding.md) | A withholding that failed ended a start, and `status` was silent |

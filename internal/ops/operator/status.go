@@ -59,6 +59,9 @@ func Assess(s *health.Status) Report {
 		r.advise("HTTPS has no new certificate, because %s. The server tries again by itself, or at once if you restart it.",
 			sanitize.Text(s.HTTPSProblem))
 	}
+	if s.WithheldFailure != "" {
+		r.advise("Withheld posts may still be served, since this server %s.", sanitize.Text(s.WithheldFailure))
+	}
 	if s.WithheldUnerased != "" {
 		r.advise("Texts that are not served are still on this disk, since %s.", sanitize.Text(s.WithheldUnerased))
 	}

@@ -78,6 +78,7 @@ type Status struct {
 
 	HTTPSProblem     string `json:"https_problem,omitempty"`     // why the last attempt to get a certificate failed
 	WithheldProblem  string `json:"withheld_problem,omitempty"`  // why the list of withheld posts cannot be read
+	WithheldFailure  string `json:"withheld_failure,omitempty"`  // why that list is not in force
 	WithheldUnerased string `json:"withheld_unerased,omitempty"` // why withheld texts are still on the disk
 
 	Era            int            `json:"era"` // how many times the federation has changed
