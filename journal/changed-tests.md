@@ -138,6 +138,8 @@ Delaying one body by 2.2 s gave the same message. That client, which most tests 
 
 An export now fails while its desk is behind ([bug 881](bugs/bug-881-desk-behind.md)). So the desk's fixture waits until it is not, and `TestAKilledDeskLosesNothing` asks for partial exports, which are what it had before.
 
+`TestStatusCountsPeersWhoseFrontsHaveFailed` lost its mark, and now waits until both peers are named, since [that news](bugs/bug-888-unseen-fronts.md) takes a moment. Nobody else has checked that yet.
+
 ## The changes with bug 212
 
 `TestLiarsCannotHoldARoundOpenByWithholdingNames` and `TestAnAdmissionToTheNextRoundDoesNotLetACopyRepeatAPost` need an upload that stays at four passes. Since [the bypass](bugs/bug-212-unnoticed-loss.md), withholding its batch no longer does that. So the member also spoils three MACs. They demand what they did.

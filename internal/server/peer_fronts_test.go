@@ -9,7 +9,6 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server/health"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
@@ -17,7 +16,6 @@ import (
 // Servers 1 and 2 each list a front that does not run.
 func TestStatusCountsPeersWhoseFrontsHaveFailed(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "unseen-fronts")
 	g := createCluster(t, federation.DefaultTables)
 	for n := 1; n <= 2; n++ {
 		must.Get(0, operator.AddFront(g.Home(n), "east", filepath.Join(t.TempDir(), "east.front"), operator.FrontOptions{}))
@@ -29,6 +27,7 @@ func TestStatusCountsPeersWhoseFrontsHaveFailed(t *testing.T) {
 	g.waitUntil("server 7 has every peer's report", func() bool {
 		return !slices.ContainsFunc(g.status(7).Peers, func(p health.PeerStatus) bool { return !p.Connected || p.Unheard || p.Starting })
 	})
+	g.waitUntil("it names both", func() bool { p := g.status(7).Peers; return len(p) > 1 && p[0].FrontsFailing && p[1].FrontsFailing })
 	for range 20 { // a peer that lags for a moment brings the same warning
 		if !g.advises(7, "no server to spare") {
 			status := g.status(7)

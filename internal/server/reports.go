@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -33,11 +34,11 @@ func gapsOf(a *archive.Archive) (gaps health.MissingTexts) {
 	return gaps
 }
 
-// sendReport tells a peer which texts the archive lacks, and which build this server runs.
-func sendReport(conn wire.Conn, a *archive.Archive) error {
+// sendReport tells a peer which texts the archive lacks, which build this server runs, and whether it declines to vouch.
+func sendReport(conn wire.Conn, a *archive.Archive, declines bool) error {
 	gaps := gapsOf(a)
 	build := []byte(version.String())
-	m := &wire.Gaps{Version: build[:min(len(build), wire.MaxVersion)], Total: uint32(min(gaps.Total, math.MaxInt32))}
+	m := &wire.Gaps{Version: build[:min(len(build), wire.MaxVersion)], Total: uint32(min(gaps.Total, math.MaxInt32)), Declines: declines}
 	for _, g := range gaps.Newest {
 		m.Newest = append(m.Newest, wire.Gap{Round: g.Round, Post: uint32(g.Post), Reason: []byte(g.Reason)})
 	}
@@ -54,12 +55,17 @@ type peerReports struct {
 	log      *replica.Log
 	replica  *replica.Replica
 	interval time.Duration
+	declines atomic.Bool  // this server's fronts keep it from vouching
+	changes  atomic.Int64 // of that
 	latest   [federation.Size]struct {
 		mu     sync.Mutex
 		gaps   health.MissingTexts
 		build  string
 		logged int64 // see [peerReports.logged], when the peer was asked
 		fresh  bool
+
+		declines bool  // to vouch
+		told     int64 // how many of this server's changes the peer has heard of
 
 		asked, kept int // the numbers of the last request, and of the one that brought this report
 
@@ -68,11 +74,23 @@ type peerReports struct {
 }
 
 // askedBy notes that a peer has got through to this server.
-func (r *peerReports) askedBy(server int) {
+func (r *peerReports) askedBy(server int, m *wire.WantGaps) {
 	latest := &r.latest[server-1]
 	latest.mu.Lock()
 	defer latest.mu.Unlock()
 	latest.unasked = 0
+	if m.AskBack {
+		latest.fresh, latest.kept = false, latest.asked // a reply that is on its way may be older
+	}
+}
+
+// watchFronts notes whether this server declines to vouch, until ctx ends.
+func (r *peerReports) watchFronts(ctx context.Context, trouble func() string) {
+	for wait.Sleep(ctx, refreshInterval) {
+		if declines := trouble() != ""; r.declines.Swap(declines) != declines {
+			r.changes.Add(1)
+		}
+	}
 }
 
 // poll asks one peer for its report at each interval, until ctx ends.
@@ -98,7 +116,7 @@ func (r *peerReports) refresh(ctx context.Context, from int) {
 		connected := r.log.Status().Peers[from-1].Connected
 		latest.mu.Lock()
 		latest.fresh = latest.fresh && connected // it may come back with another disk
-		due := connected && !latest.fresh
+		due := connected && (!latest.fresh || latest.told != r.changes.Load())
 		latest.mu.Unlock()
 		if due && !r.ask(ctx, from) {
 			pause = min(2*pause, r.interval)
@@ -113,19 +131,22 @@ func (r *peerReports) ask(ctx context.Context, from int) (answered bool) {
 	latest := &r.latest[from-1]
 	latest.mu.Lock()
 	latest.asked++
-	number := latest.asked
+	number, changes := latest.asked, r.changes.Load()
+	request := &wire.WantGaps{AskBack: latest.told != changes}
 	latest.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	logged := r.logged(from)
-	m, err := callOnce[*wire.Gaps](ctx, r.links, from, &wire.WantGaps{}, maxReport)
+	m, err := callOnce[*wire.Gaps](ctx, r.links, from, request, maxReport)
 	if err == nil {
 		gaps := health.MissingTexts{Total: int(min(m.Total, math.MaxInt32))}
 		for _, g := range m.Newest {
 			gaps.Newest = append(gaps.Newest, archive.Gap{Round: g.Round, Post: int(g.Post), Reason: string(g.Reason)})
 		}
 		latest.mu.Lock()
+		latest.told = max(latest.told, changes)
 		if latest.unanswered = 0; number > latest.kept {
+			latest.declines = m.Declines
 			latest.gaps, latest.build, latest.logged, latest.fresh, latest.kept = gaps, string(m.Version), logged, true, number
 		}
 		latest.mu.Unlock()
@@ -150,5 +171,6 @@ func (r *peerReports) describe(p *health.PeerStatus) {
 	defer latest.mu.Unlock()
 	latest.fresh = latest.fresh && latest.logged == logged
 	p.MissingTexts, p.Build, p.Unheard = latest.gaps, latest.build, p.Connected && !latest.fresh
+	p.FrontsFailing = p.Connected && latest.declines
 	p.Deaf, p.NeverCalls = p.Connected && latest.unanswered > maxMissed, p.Connected && latest.unasked > maxMissed+1
 }

@@ -14,10 +14,12 @@ func (*WantTexts) kind() kind                 { return 60 }
 func (m *WantTexts) serialize(c *coder.Coder) { c.Uint64(&m.Round) }
 
 // WantGaps asks a peer which texts it lacks. The reply is a Gaps.
-type WantGaps struct{}
+type WantGaps struct {
+	AskBack bool // the caller's own Gaps has changed in Declines
+}
 
-func (*WantGaps) kind() kind             { return 61 }
-func (*WantGaps) serialize(*coder.Coder) {}
+func (*WantGaps) kind() kind                 { return 61 }
+func (m *WantGaps) serialize(c *coder.Coder) { c.Bool(&m.AskBack) }
 
 // MaxGaps is the most that a Gaps lists.
 const MaxGaps = 100
@@ -28,9 +30,10 @@ const MaxVersion = 64
 // Gaps lists the posts whose texts a server lacks, and says which build the server runs. Nothing is
 // verified: it is only shown to the peers' operators.
 type Gaps struct {
-	Version []byte
-	Total   uint32
-	Newest  []Gap
+	Version  []byte
+	Total    uint32
+	Newest   []Gap
+	Declines bool // to vouch, because of its fronts
 }
 
 // A Gap is a post whose text the server lacks.
@@ -49,4 +52,5 @@ func (m *Gaps) serialize(c *coder.Coder) {
 		c.Uint32(&g.Post)
 		c.Bytes(&g.Reason, record.MaxReason)
 	})
+	c.Bool(&m.Declines)
 }

@@ -302,7 +302,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [885](bug-885-old-number.md) | A returning member makes its header with its old number |
 | [886](bug-886-forgotten-release.md) | "Send it again" was forgotten if the tab closed within a minute |
 | [887](bug-887-stopped-extension.md) | Lock left an extension's client stopped if its window closed |
-| [888](bug-888-unseen-fronts.md) | Status says "All is well" beside two peers whose fronts have failed (open) |
+| [888](bug-888-unseen-fronts.md) | Status says "All is well" beside two peers whose fronts have failed |
 | [890](bug-890-adrift-in-a-stall.md) | A client that was adrift was not told of its post during a stall |
 | [891](bug-891-lowered-guards-outlive-draft.md) | Guards that were lowered for one draft stayed off for the next |
 | [892](bug-892-ousted-client-removes-address.md) | A client that had lost its folder removed its successor's address |

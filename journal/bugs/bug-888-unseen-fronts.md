@@ -1,19 +1,21 @@
 # Status says "All is well" beside two peers whose fronts have failed
 
-Not mended: `unseen-fronts`.
-
 ## How it showed
 
 A model that wrote none of the code killed the fronts of two real servers. Each said that it counted as faulty, but a third said "All is well". Rounds aborted while that one restarted.
 
 ## Cause
 
-A peer's report, `wire.Gaps`, does not say that the peer declines to vouch. So `peerCondition` calls it ok.
+A peer's report, `wire.Gaps`, did not say that the peer declines to vouch. So `peerCondition` called it ok.
 
-## The fix to try
+## Fix
 
-None has been tried, for lack of time. Add that to the report, which changes the wire format, and count such a peer as faulty. Reports are polled, so `status` must also ask afresh, or it would miss a front that has just died.
+The report says so, and such a peer counts as faulty. When that changes, a server tells its peers to ask again. So `status` itself waits for no peer.
+
+## Cost
+
+One byte in each of two messages, and two requests for each peer at a change. The news takes up to 0.3 s and two round trips.
 
 ## Test
 
-`TestStatusCountsPeersWhoseFrontsHaveFailed`, which is marked.
+`TestStatusCountsPeersWhoseFrontsHaveFailed`. It now waits for that news to arrive.

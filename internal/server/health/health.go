@@ -201,6 +201,7 @@ type PeerStatus struct {
 	Deaf           bool         `json:"deaf,omitempty"`             // it is connected, but has not answered at its own address for some periods
 	NeverCalls     bool         `json:"never_calls,omitempty"`      // it is connected, but has not got through to this server's for as long
 	ClientPortShut bool         `json:"client_port_shut,omitempty"` // it is connected, but its port for clients takes no connection from here
+	FrontsFailing  bool         `json:"fronts_failing,omitempty"`   // it says that its fronts keep it from vouching
 	OtherVersion   bool         `json:"other_version,omitempty"`    // it answers, but with another version of the protocol
 	Unheard        bool         `json:"unheard,omitempty"`          // it is connected, but has yet to say which texts it lacks at present
 	Height         int64        `json:"height"`
