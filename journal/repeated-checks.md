@@ -378,6 +378,5 @@ P26, P28, P66 and P117 broke, by bugs 866 to 868 and 885. P30 broke by `era-gap`
 The testers of that commit, and of the fixes after it, left these leads. Unless it says so, each is from reading.
 
 - A server that is given a later `federation.toml` by hand [compares no ledgers](bugs/bug-1080-upgrade-erased-a-log.md).
-- An empty permit from an older `init` counts for any key.
 - Statuses to an expired member clear a round, but carry no new keys.
 - Seen once each: five emptied disks stayed `repairing` through the next long round.

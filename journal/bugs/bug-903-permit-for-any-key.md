@@ -14,8 +14,9 @@ The permit names its key. One that is made at a change of era names that era too
 
 ## Cost
 
-An empty permit still counts for any key, because earlier programs made those and the guide lets an operator make one. So the slip is still open after an earlier program's `init`.
+An earlier program's `init` left an empty permit, so the first start in a folder removes one. Founders who used that `init` must then make it again.
+It still counts beside `data/owner`, which the guide's backups lack.
 
 ## Test
 
-`TestABackupOverANewHomeBeginsNoBulletin` began a log before the fix. `TestAPermitIsForOneKeyAndItsEras` has each kind of permit.
+`TestABackupOverANewHomeBeginsNoBulletin` began a log before the fix. `TestAPermitIsForOneKeyAndItsEras` has each kind of permit. `TestAnEmptyPermitCountsOnlyWhereTheServerHasRun` has the empty one.

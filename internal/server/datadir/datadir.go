@@ -120,12 +120,26 @@ func (d *Dir) checkOwner(fed *federation.Federation) (write func() error, err er
 	return func() error {
 		if !missing {
 			d.warn(ownerFile, "the file is corrupt", rewriteFile)
+		} else if err := d.dropEmptyPermit(); err != nil {
+			return d.Unusable(err)
 		}
 		if err := durable.WriteFile(d.Path(ownerFile), want); err != nil {
 			return fmt.Errorf("cannot write to the data folder (%w): make room on its disk", err)
 		}
 		return nil
 	}, nil
+}
+
+// dropEmptyPermit is for a folder in which no server has run. An older init may have left that permit for another key.
+func (d *Dir) dropEmptyPermit() error {
+	path := d.Path(homedir.PermitFile)
+	permit, state, err := durable.Read(path)
+	if state != durable.Present || len(permit) > 0 {
+		return err
+	}
+	d.logger.Warn("removing a permit that names no key: only if your federation has never run, "+
+		"make that empty file again, and restart", "where", path)
+	return durable.Remove(path)
 }
 
 func roundDir(round uint64) string { return filepath.Join(roundsDir, strconv.FormatUint(round, 10)) }

@@ -42,3 +42,16 @@ func TestAnUpgradeErasesOnlyALogThatALaterEraIsKnownToFollow(t *testing.T) {
 		}
 	}
 }
+
+// The first permit is from an older init, with a backup unpacked over it. The second is the operator's.
+func TestAnEmptyPermitCountsOnlyWhereTheServerHasRun(t *testing.T) {
+	path := t.TempDir()
+	permit := filepath.Join(path, homedir.PermitFile)
+	for _, stays := range []bool{false, true} {
+		must.Get(0, os.WriteFile(permit, nil, 0o600))
+		must.Get(Open(path, anyFederation, 2, slog.New(slog.DiscardHandler))).Close()
+		if homedir.Missing(permit) == stays {
+			t.Errorf("the permit stays: %v", !stays)
+		}
+	}
+}

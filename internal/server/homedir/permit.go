@@ -22,7 +22,7 @@ func Permit(key ed25519.PublicKey, eraID [32]byte) []byte {
 }
 
 // Permits reports whether a [PermitFile] lets server n begin the log of fed's era. An empty one
-// lets any: earlier programs wrote those, and an operator may.
+// lets any: earlier programs wrote those, and an operator may. But a folder loses it when it is first opened.
 func Permits(file []byte, fed *federation.Federation, n int) bool {
 	names := func(eraID [32]byte) bool { return bytes.Equal(file, Permit(fed.Server(n).Order, eraID)) }
 	return len(file) == 0 || names([32]byte{}) ||
