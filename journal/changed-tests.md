@@ -54,11 +54,11 @@ Of the arithmetic's tests and the ledger's tests of hashes it mostly compared na
 
 | test | how | what would restore it |
 | --- | --- | --- |
-| The workload `widening` | It was changed after its first run failed. The reason given fits the code: a liar tells a former colluder the truth, and the checker wants that one to name it. But the restarts now come beside a dead server, and not a liar. So no restarted process meets false shares. Only the simulation has that. | Let the liar lie to a former colluder, and play the first workload again. |
-| `TestASlowSubscriberKeepsNoPublishedRoundInMemory` | The reply fell from 2 MB to 0.5 MB, and is read in a minute, so the first round's can end by itself. Twenty pinned replies are 10 MB, under the limit of 20 MiB. The feed is too short to block. | A larger share, and a run that fails without the hang-up. The feed keeps `TestAReplyThatIsNotReadOutlivesItsRoundByOnlyAPeriod`. |
+| The workload `widening` | It was changed after its first run failed. The reason given fits the code: a liar tells a former colluder the truth, and the checker wants that one to name it. But the restarts now come beside a dead server, and not a liar. So no restarted process meets false shares. Only the simulation has that. | Restored as *widening-liar*, outside CI. [The checker was wrong](bugs/bug-1121-liars-that-did-not-lie.md). |
+| `TestASlowSubscriberKeepsNoPublishedRoundInMemory` | The reply fell from 2 MB to 0.5 MB, and is read in a minute, so the first round's can end by itself. Twenty pinned replies are 10 MB, under the limit of 20 MiB. The feed is too short to block. | A larger share, and a run that fails without the hang-up. We ran it without: it passes, also when read at 3 KiB a second. The feed keeps `TestAReplyThatIsNotReadOutlivesItsRoundByOnlyAPeriod`. |
 | `TestPrivacy` | With factored tables it no longer voids a round. The old case cannot occur, but a void after the verdict can. | Void a factored round after its verdict, and one in its widening. |
-| The scenario of copied folders | It was new. It failed, was changed, and was [taken out](scenarios.md) with the cause unknown. | Put it back with a mark, or explain the failure. |
-| `TestTheLargestRoundCanPassBetweenServers` | It is new, and shows less than its name. It pays the limiter, but a real fetch has only 20 s. | Fetch the round through `catchUp`. |
+| The scenario of copied folders | It was new. It failed, was changed, and was [taken out](scenarios.md) with the cause unknown. | [Restored](bugs/bug-955-copies-starve-a-post.md). |
+| `TestTheLargestRoundCanPassBetweenServers` | It is new, and shows less than its name. It pays the limiter, but a real fetch has only 20 s. | [That limit is gone](bugs/bug-560-large-catch-up.md). |
 
 ### Weaker, for a reason
 

@@ -74,9 +74,11 @@ func (c *checker) sawObstruct(fault history.FaultSpan, accuser int) bool {
 
 // sawLie reports whether the faulty server's false shares of a round must have reached the
 // accuser: neither had another fault, and the run went on for long enough to tell.
+// A drill's liar never lies to a server with which it colludes at any time.
 func (c *checker) sawLie(fault history.FaultSpan, accuser int, r history.Event) bool {
 	from, to := c.windowStart(r)-RecoveryGrace, r.T+c.w.PeriodS/2
-	lied := fault.Kind == "lie" && fault.From < r.Closed-clockSlack && r.T < fault.To
+	lied := fault.Kind == "lie" && fault.From < r.Closed-clockSlack && r.T < fault.To &&
+		!slices.Contains(c.w.Colluders(fault.Server), accuser)
 	return lied && r.Status == history.Published && to < c.End.T &&
 		!slices.ContainsFunc(c.Faults, func(f history.FaultSpan) bool {
 			ofAccuser, ofLiar := f.Server == accuser, f.Server == fault.Server && f != fault
