@@ -31,7 +31,7 @@ func TestAPostThatIsCancelledJustAfterASleepStaysOut(t *testing.T) {
 			t.Fatal("Cancel is not on offer")
 		}
 		// The session then learns of a round whose cut-off came just before the machine woke.
-		next := outbox.NextRound{Round: 9, Chance: 1, CutOff: now.Add(-time.Second), Now: time.Now()}
+		next := outbox.NextRound{Round: 9, CutOff: now.Add(-time.Second), Now: time.Now()}
 		if taken := c.state.Outbox.Take(next).ID != 0; taken == cancel {
 			t.Errorf("cancelled: %v, taken: %v", cancel, taken)
 		}

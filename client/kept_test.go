@@ -33,7 +33,7 @@ func (w *testFederation) sendKept(why client.Reason) {
 func TestAnUnrecoveredPostGoesAgainOnlyOnItsOwnersWord(t *testing.T) {
 	t.Parallel()
 	for _, entries := range []serverBehaviour{{}, {noReceipt: true}} {
-		factored.simulate(t, period, 1, func(w *testFederation) {
+		simulateBoth(t, period, 1, func(w *testFederation) {
 			w.set(entries, everyone...)
 			w.abort(3, record.Published)
 			w.run()

@@ -40,11 +40,8 @@ func TestPostsGoOneARoundInOrder(t *testing.T) {
 
 func TestRetries(t *testing.T) {
 	t.Parallel()
-	for outcome, want := range map[record.Outcome]uint64{record.TooFew: 4, record.GaveUp: 4, record.Published: 4, record.Overfull: 4} {
+	for outcome, want := range map[record.Outcome]uint64{record.TooFew: 4, record.GaveUp: 4, record.Overfull: 4} {
 		simulateBoth(t, period, 1, func(w *testFederation) {
-			if outcome == record.Published && w.fed.Tables == factored.tables {
-				return // see TestAnUnrecoveredPostGoesAgainOnlyOnItsOwnersWord
-			}
 			w.abort(2, outcome)
 			w.run()
 			w.post("again")
@@ -97,25 +94,6 @@ func TestTrapNoTimeoutCausesAResend(t *testing.T) {
 		if !strings.HasSuffix(w.eventLog(), "saved2 published2") {
 			t.Errorf("events:%s", w.eventLog())
 		}
-	})
-}
-
-// Rounds 2 to 4 have no chance. While round 4 fills, the newest terms that the
-// client has are those of round 5, and while 5 fills, those of 6.
-func TestTrapChanceIsThatRoundsOwn(t *testing.T) {
-	t.Parallel()
-	simulateBoth(t, period, 1, func(w *testFederation) {
-		w.do(func() {
-			w.edit = func(r *record.Record) {
-				if r.Number+2 != 5 {
-					r.Next.Chance = 0
-				}
-			}
-		})
-		w.run()
-		w.post("patient")
-		w.until(8, 0.05)
-		w.wantPublished("patient", 5)
 	})
 }
 

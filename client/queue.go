@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/client/session"
@@ -210,7 +209,7 @@ func (c *Client) leaving() PostID {
 	if now.Before(cutOff) || cutOff.IsZero() || round < box.Unused() {
 		return 0
 	}
-	return PostID(box.Take(outbox.NextRound{Round: round, Chance: 1, CutOff: cutOff, Now: now, InGrace: inGrace}).ID) // from a copy
+	return PostID(box.Take(outbox.NextRound{Round: round, CutOff: cutOff, Now: now, InGrace: inGrace}).ID) // from a copy
 }
 
 // beginGrace gives an owner time to cancel the posts that are waiting. Someone who cancelled a post and
@@ -290,8 +289,8 @@ func (q *queue) build(
 ) (body *submission.Submission, err error) {
 	table := encoder.For(q.fed, round, terms)
 	next := outbox.NextRound{
-		Round: round, Chance: terms.Chance, CutOff: cutOff, Now: time.Now(),
-		Random: uint16(random()), WaitRandom: uint32(random()), Nonces: q.nonces(),
+		Round: round, CutOff: cutOff, Now: time.Now(),
+		WaitRandom: uint32(random()), Nonces: q.nonces(),
 	}
 	q.mu.Lock()
 	next.InGrace = q.graceCovers(cutOff)
@@ -381,7 +380,7 @@ func (q *queue) settle(res session.Result) {
 		q.events.add(Event{Kind: Kept, Post: PostID(id), Reason: Missed, Why: Missed.Why()})
 	}
 	evidence := outbox.Evidence{
-		Federation: q.id.Federation, WholeTables: q.fed.Tables == federation.Whole, Included: res.Included, Digests: res.Digests,
+		Federation: q.id.Federation, Included: res.Included, Digests: res.Digests,
 	}
 	id, published, kept := q.state.Outbox.Settle(r, evidence)
 	if b := &q.built[r.Number%2]; b.round == r.Number {
@@ -424,7 +423,7 @@ func (q *queue) Yield(to submission.Admission, lostOutbox bool) {
 		if !lostOutbox {
 			q.keepCopied()
 		}
-		if to.Round >= q.Unused() { // with no chance, no post is taken
+		if to.Round >= q.Unused() { // with no cut-off, no post is taken
 			q.state.Outbox.Take(outbox.NextRound{Round: to.Round, Now: time.Now(), WaitRandom: uint32(random())})
 			q.sender.StepTo(to.Round + 1)
 		}

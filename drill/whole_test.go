@@ -10,7 +10,7 @@ import (
 // These are the demands on whole tables.
 
 func overfull(t *testing.T, d outcome) {
-	r, x := d.report, d.history
+	x := d.history
 	// Posts are numbered in order of time: the burst follows the first 900.
 	rounds := map[uint64]int{}
 	for post := 901; post <= 2300; post++ {
@@ -23,15 +23,42 @@ func overfull(t *testing.T, d outcome) {
 			t.Errorf("round %d, of capacity %d, has %d of the burst of 1,400", number, round.Capacity, posts)
 		}
 	}
-	if r.Aborted[history.Overfull] > 1 {
-		t.Errorf("the burst of 4,000 cost %d rounds", r.Aborted[history.Overfull])
-	}
+	bursts(t, d)
+	everyPostInItsRound(t, d)
 	uploadAtCapacity(t, d)
 }
 
+// everyPostInItsRound demands that each saved post came out in the round that saved it.
+func everyPostInItsRound(t *testing.T, d outcome) {
+	for number, post := range d.history.Posts {
+		for _, saved := range post.Saved {
+			if !slices.ContainsFunc(post.Published, func(p history.Event) bool { return p.Round == saved.Round }) {
+				t.Errorf("post %d was saved in round %d, and is not in it", number, saved.Round)
+				return
+			}
+		}
+	}
+}
+
+// uploadAtCapacity demands at most 300 KB a client and round. Only a client whose receipts take longer than a
+// server's turn may send more: it cannot tell a slow server from a censor, and must try up to two others.
 func uploadAtCapacity(t *testing.T, d outcome) {
+	const shortestTurn = 2000 // milliseconds
 	r := d.report
-	if r.AtCapacity == nil || r.AtCapacity.ClientUp > 300_000 || r.Rounds[0].UploadBytes > 300_000 {
+	var senders, repeats, late int
+	for _, round := range r.Rounds {
+		u, _ := history.SumUploads(d.measurements, round.Round)
+		sent := d.workload.Clients - u.Silent
+		senders, repeats, late = senders+sent, repeats+max(u.Complete-sent, 0), late+len(u.Missed)
+		for wait, clients := range u.Waits {
+			if wait >= shortestTurn {
+				late += clients
+			}
+		}
+	}
+	t.Logf("%d uploads and %d repeats; %d had late receipts", senders, repeats, late)
+	limit := 300_000 * (1 + float64(min(repeats, 2*late))/float64(senders))
+	if r.AtCapacity == nil || r.AtCapacity.ClientUp > limit || r.Rounds[0].UploadBytes > 300_000 {
 		t.Errorf("a client uploads more than 300 KB: %+v, %+v", r.AtCapacity, r.Rounds[0])
 	}
 }
@@ -41,24 +68,12 @@ func quiet(t *testing.T, d outcome) {
 	if upload := r.Rounds[19].UploadBytes; upload > 50_000 {
 		t.Errorf("in the twentieth round a client uploads %v bytes", upload)
 	}
-	if r.Aborted[history.Overfull] > 3 {
-		t.Errorf("the burst cost %d rounds", r.Aborted[history.Overfull])
-	}
+	noAbort(t, d)
 }
 
-// jam makes sure that the drill reached what it is for. Honest cells are drawn by the real client,
-// so no seed decides this. The colluders cover 60 of a lane's 89 cells for the first 50 posts, and
-// 60 of 118 for the rest. A post is caught if all five of its cells are covered. All 300 escape
-// less than once in 10⁷ runs.
+// jam has colluders cover 60 of a lane's 89 cells. The table alone would lose each post whose five cells are
+// covered, and all 300 escape that less than once in 10⁷ runs.
 func jam(t *testing.T, d outcome) {
-	x := d.history
-	for _, post := range x.Posts {
-		for _, retry := range post.Retried {
-			saved := slices.ContainsFunc(post.Saved, func(s history.Event) bool { return s.Round == retry.Round })
-			if round, _ := x.Round(retry.Round); saved && round.Status == history.Published {
-				return
-			}
-		}
-	}
-	t.Error("the jam caught no honest post")
+	noJam(t, d)
+	everyPostInItsRound(t, d)
 }

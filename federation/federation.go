@@ -51,8 +51,8 @@ type Federation struct {
 
 	Tables Tables
 	// Capacity is the number of posts that the first rounds are sized for. With
-	// demand, a whole table moves between QuietCapacity and Ceiling. Factored
-	// tables have neither, and ignore Capacity: they take any number of posts.
+	// demand, a whole table moves between QuietCapacity and Capacity. Factored tables
+	// ignore Capacity. Ceiling has no effect, but the fingerprint covers it.
 	Capacity, QuietCapacity, Ceiling int
 	// MinCrowd is the fewest participants for which a round may be opened.
 	MinCrowd int

@@ -47,8 +47,7 @@ func (f *Federation) SetDefaults() {
 		f.QuietCapacity = f.Capacity
 	}
 	if f.Ceiling == 0 {
-		// The links that the guide asks for carry a full crowd's tables at a capacity of 1,000.
-		// Past that capacity, a table that grew would push clients out, so posts take turns instead.
+		// It has no effect, but the same cards and rules must give the same fingerprint as ever.
 		f.Ceiling = max(f.Capacity, min(2*f.Capacity, 1000))
 	}
 }

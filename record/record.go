@@ -76,7 +76,7 @@ func comparePosts(a, b Post) int {
 type Terms struct {
 	Deadline    time.Time          // when the round stops taking submissions
 	Capacity    int                // the posts that a whole table is made for; zero with factored tables
-	Chance      uint32             // out of Certain: how likely a waiting post is to be sent
+	Chance      uint32             // always Certain, except in old records of whole tables
 	SealingKeys [numServers][]byte // indexed by server-1; nil if the server has none, and all nil in a parsed [Brief]
 }
 
@@ -93,7 +93,7 @@ const (
 	Published Outcome = iota + 1
 	Opening           // an era's first two rounds, which only carry the first terms
 	TooFew            // the crowd was too small to hide in
-	Overfull          // more posts than a whole table can decode
+	Overfull          // only in old records: more posts than a whole table could decode
 	GaveUp            // the servers reached no verdict in time
 	Stalled           // the servers could not take uploads for much of its time
 	Voided            // its texts could not be opened, and five operators ended it
@@ -146,14 +146,14 @@ func (o Outcome) Reason() string {
 }
 
 // A Verdict is the result of a round's audit, on which five servers agree before any text is opened.
-// With factored tables, Count and Unrecovered are zero until the posts are opened.
+// Unrecovered is zero until the posts are opened, and so is Count unless a whole table's tags were.
 type Verdict struct {
 	Outcome      Outcome
 	Participants int      // clients admitted and not convicted
 	Count        int      // how many of them sent a post
-	Unrecovered  int      // posts whose texts the table did not determine; with factored tables, 1 for any number
+	Unrecovered  int      // 1 if any posts could not be read; in old records of whole tables, their number
 	Convicted    []uint32 // clients whose tables were malformed, ascending
-	Sum          [32]byte // hash of the ciphertext sum and the tags; with factored tables, of the audit's coin
+	Sum          [32]byte // hash of the ciphertext sum and the tags; if the posts are read from factors, of their audit's coin
 }
 
 // A Record is everything the federation says about one round.

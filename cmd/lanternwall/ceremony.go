@@ -66,7 +66,7 @@ func joinCeremonyCommand() *cobra.Command {
 }
 
 func terminalOperator(cmd *cobra.Command, home string) ceremony.Terminal {
-	return ceremony.Terminal{Home: home, In: cmd.InOrStdin(), Out: cmd.OutOrStdout(), AcceptsJamming: acceptsJamming(cmd)}
+	return ceremony.Terminal{Home: home, In: cmd.InOrStdin(), Out: cmd.OutOrStdout()}
 }
 
 // addressCommand returns a command whose one argument is a ceremony's address.

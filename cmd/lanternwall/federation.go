@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,7 +9,6 @@ import (
 	"github.com/lanternwall/lanternwall/cmd/internal/cli"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/shell"
 )
 
@@ -38,9 +36,6 @@ or to change the period or the minimum crowd.`,
 			if err != nil {
 				return err
 			}
-			if err := confirmTables(cmd, fed.Tables); err != nil {
-				return err
-			}
 			if err := operator.Save(out, fed); err != nil {
 				return err
 			}
@@ -54,22 +49,10 @@ or to change the period or the minimum crowd.`,
 	return cmd
 }
 
-// jammingFlag adds the flag that [confirmTables] reads.
+// jammingFlag adds a flag that old scripts pass, and tells them to drop it.
 func jammingFlag(cmd *cobra.Command) {
-	cmd.Flags().Bool(operator.JammingFlag, false, "with whole tables: say that you know that members can jam them, and do not ask")
-}
-
-func acceptsJamming(cmd *cobra.Command) bool {
-	accepts, _ := cmd.Flags().GetBool(operator.JammingFlag)
-	return accepts
-}
-
-// confirmTables must succeed in every command by which an operator agrees to a kind of table.
-func confirmTables(cmd *cobra.Command, tables federation.Tables) error {
-	if acceptsJamming(cmd) {
-		return nil
-	}
-	return operator.ConfirmTables(cmd.Context(), cmd.InOrStdin(), cmd.ErrOrStderr(), tables)
+	cmd.Flags().Bool("accept-jamming", false, "")
+	cmd.Flags().MarkDeprecated("accept-jamming", "since whole tables can no longer be jammed: leave it out")
 }
 
 // rulesFlags adds the flags for a new federation's rules, and returns a function that reads them.
@@ -87,8 +70,8 @@ func rulesFlags(cmd *cobra.Command) func() (federation.Federation, error) {
 	flags.IntVar(&rules.Capacity, "capacity", 1000, "the posts that a whole table is sized for; factored tables ignore it")
 	flags.IntVar(&rules.QuietCapacity, "quiet-capacity", 0,
 		"the least that a whole table shrinks to (default: the capacity)")
-	flags.IntVar(&rules.Ceiling, "ceiling", 0,
-		"the most that a whole table grows to (default: twice the capacity, but not beyond 1000)")
+	flags.IntVar(&rules.Ceiling, "ceiling", 0, "")
+	flags.MarkDeprecated("ceiling", "since no table grows beyond its capacity: leave it out")
 	flags.StringArrayVar(&newsrooms, "newsroom", nil, "a founding newsroom, as `CARD=QUOTA`; may be repeated")
 	cmd.MarkFlagRequired("name")
 	cmd.MarkFlagRequired("min-crowd")
@@ -137,12 +120,6 @@ differ from the file already installed. Of two versions it keeps the newer.`,
 		fed, err := federation.Load(args[0])
 		if err != nil {
 			return err
-		}
-		// An operator who only brings the file up to date has agreed before.
-		if old, err := federation.Load(filepath.Join(*home, homedir.FederationFile)); err != nil || old.Tables != fed.Tables {
-			if err := confirmTables(cmd, fed.Tables); err != nil {
-				return err
-			}
 		}
 		n, err := operator.InstallFederation(cmd.OutOrStdout(), *home, fed, *fingerprint)
 		if err != nil {

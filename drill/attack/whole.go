@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 // whole forges whole tables.
@@ -108,6 +109,11 @@ func (f whole) draft(e table.Item) *upload.Draft {
 	d := f.scheme.NewDraft(f.number)
 	d.Deal(f.key, f.life())
 	d.Claim(e)
+	var post record.Padded
+	if posts := table.Posts(e.Text[:]); len(posts) > 0 {
+		post = record.Pad(posts[0])
+	}
+	d.Factor(&post)
 	d.Encrypt(e)
 	return d
 }

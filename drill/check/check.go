@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/workload"
-	"github.com/lanternwall/lanternwall/federation"
 )
 
 // The promises, as violations name them.
@@ -92,7 +91,6 @@ type checker struct {
 	w            *workload.Workload
 	measurements []history.Measurement
 
-	factored  bool
 	absences  workload.Absences
 	runRounds []history.Event            // the rounds from period 1 to the end
 	posts     []*history.PostEvents      // those that were handed over exactly once, in order
@@ -136,7 +134,6 @@ func Breaks(violation, rule string) bool { return strings.HasSuffix(violation, "
 func newChecker(w *workload.Workload, index *history.Index, measurements []history.Measurement) *checker {
 	c := &checker{
 		Index: index, w: w, measurements: measurements,
-		factored:   cmp.Or(federation.Tables(index.Start.Tables), w.Tables) == federation.Factored,
 		absences:   w.Absences(),
 		runRounds:  index.RunRounds(),
 		attacks:    map[uint64][]history.Event{},

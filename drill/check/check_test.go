@@ -318,6 +318,8 @@ var violationCases = []violationCase{
 	{"no_jam", "did not publish it", func(s *scenario) { s.w.Tables = federation.Factored; s.add(spam(attacker + 1)) }},
 	{"no_needless_abort", "aborted (overfull)", func(s *scenario) { s.overfill(3) }},
 	{"no_needless_abort", "aborted (overfull)", func(s *scenario) { s.round(5, abort(history.Overfull, 14)) }},
+	{"no_needless_abort", "aborted (overfull)", func(s *scenario) { s.round(5, abort(history.Overfull, 15)) }},
+	{"no_jam", "left posts unrecovered", func(s *scenario) { s.round(2, func(e *history.Event) { e.Unrecovered = 4 }) }},
 	{"no_needless_abort", "round 9 aborted", func(s *scenario) {
 		s.fault("kill", 45, 55, 1, 2, 3)
 		s.round(9, abort(history.TooFew, 0))
@@ -527,8 +529,7 @@ func TestManyViolationsAreCounted(t *testing.T) {
 
 func TestValidHistories(t *testing.T) {
 	for name, change := range map[string]func(*scenario){
-		"plain":    func(*scenario) {},
-		"overfull": func(s *scenario) { s.round(5, abort(history.Overfull, 15)) },
+		"plain": func(*scenario) {},
 		"outage": func(s *scenario) {
 			s.fault("kill", 45, 100, 1, 2, 3)
 			s.pauseAfter(5, 55)
@@ -576,10 +577,6 @@ func TestValidHistories(t *testing.T) {
 		"one text twice": func(s *scenario) {
 			s.edit(history.Post, 0, func(e *history.Event) { e.Text = "a" })
 			s.round(4, func(e *history.Event) { e.Posts = []string{"a"} })
-		},
-		"jammed, and told": func(s *scenario) {
-			s.add(history.Event{Event: history.Saved, T: 13, Post: 2, Round: 2, Servers: five})
-			s.round(2, func(e *history.Event) { e.Unrecovered = 4 })
 		},
 		"spam just after a conviction": func(s *scenario) { s.spamOf(attacker, 4, "buy") },
 		"three clocks ahead":           func(s *scenario) { s.fault("skew", 15, 25, 1, 2, 3); s.earlyWord() },

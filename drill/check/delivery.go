@@ -71,18 +71,15 @@ func (c *checker) noEarlyWord() {
 	}
 }
 
-// wellFormed are the attacks whose one post is as good as an honest client's, if tables are factored.
+// wellFormed are the attacks whose one post is as good as an honest client's.
 var wellFormed = []string{"bad-shares", "bad-macs", "bad-dealing", "cancel", "collide", "blanket", "spam"}
 
-// noJam: nobody chooses cells in a factored table, so a published round has every post that
+// noJam: nobody chooses cells in a sheet, so a published round has every post that
 // it admitted, even those of colluders who tried to jam each other.
 func (c *checker) noJam() {
-	if !c.factored {
-		return
-	}
 	for _, r := range c.Rounds {
 		if r.Unrecovered > 0 {
-			c.fail("round %d of factored tables left posts unrecovered", r.Round)
+			c.fail("round %d left posts unrecovered", r.Round)
 		}
 		absent := func(text string) bool { return !slices.Contains(r.Posts, text) }
 		for _, a := range c.attacks[r.Round] {

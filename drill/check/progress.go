@@ -41,24 +41,18 @@ func (c *checker) keepsComing() {
 	}
 }
 
-// noNeedlessAbort: a round aborts only if the workload overfilled it or thinned its crowd.
+// noNeedlessAbort: a round aborts only if the workload thinned its crowd.
 func (c *checker) noNeedlessAbort() {
 	for _, r := range c.runRounds {
 		switch {
 		case r.Status == history.Published || !c.withinFaultLimit(r):
 		case r.Why == history.Opening: // eras judges these
-		case r.Why == history.Overfull && c.overfull(r):
 		case r.Why == history.Stalled && c.lackedFiveVouchers(r):
 		case r.Why == history.TooFew && c.thinnedByWorkload(r):
 		default:
 			c.fail("round %d aborted (%s) with %d participants and %d posts", r.Round, r.Why, r.Participants, r.Count)
 		}
 	}
-}
-
-// overfull reports whether a round had more posts than its table must carry. Factored tables must carry any number.
-func (c *checker) overfull(r history.Event) bool {
-	return !c.factored && 10*r.Count > 14*r.Capacity
 }
 
 // present returns the share of the clients that dropouts and churn leave for a round, if a client

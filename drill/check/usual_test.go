@@ -19,7 +19,6 @@ func usual() *scenario {
 		history.Event{Event: history.Post, T: 31, Client: 2, Post: 2, Text: "same"},
 		history.Event{Event: history.Attack, T: 40, Client: 11, Round: 2, Kind: "garbage", Admitted: true},
 		history.Event{Event: history.Saved, T: 45, Client: 1, Post: 1, Round: 2, Servers: five},
-		history.Event{Event: history.Saved, T: 45, Client: 2, Post: 2, Round: 2, Servers: five},
 		history.Event{Event: history.Published, T: 61, Client: 1, Post: 1, Round: 2},
 		history.Event{Event: history.Retry, T: 61, Client: 2, Post: 2, Round: 2},
 		history.Event{Event: history.Published, T: 121, Client: 2, Post: 2, Round: 4},
@@ -33,7 +32,7 @@ func usual() *scenario {
 		case 0, 1:
 			r.Status, r.Why = history.Aborted, history.Opening
 		case 2:
-			r.Count, r.Unrecovered, r.Posts, r.Excluded = 2, 1, []string{"same"}, []uint32{11}
+			r.Count, r.Posts, r.Excluded = 1, []string{"same"}, []uint32{11}
 		case 4:
 			r.Count, r.Posts = 1, []string{"same"}
 		}
@@ -91,11 +90,7 @@ func spammers(n uint32) mutation {
 const never = 1e9
 
 var (
-	// factored is the same run with factored tables: post 2 misses round 2, and so nothing is unrecovered.
-	factored = both(
-		edit(history.Start, 2, func(e *history.Event) { e.Tables = "factored" }),
-		edit(history.Saved, 2, ofPost(2, remove)),
-		round(2, func(e *history.Event) { e.Unrecovered, e.Count = 0, 1 }))
+	savedToo = add(history.Event{Event: history.Saved, T: 45, Client: 2, Post: 2, Round: 2, Servers: five})
 	overfull = round(3, abort(history.Overfull, 0))
 	thin     = round(3, participants(9))
 
@@ -169,11 +164,11 @@ var usualViolationCases = []violationCase{
 	{"eras", "opens an era", round(3, abort(history.Opening, 0))},
 
 	{"five_receipts", "only", edit(history.Saved, 2, func(e *history.Event) { e.Servers = []int{1, 2, 3, 4, 8} })},
-	{"never_silent", "never heard", edit(history.Retry, 2, remove)},
-	{"saved_is_kept", "left out 1", round(2, func(e *history.Event) { e.Unrecovered = 0 })},
+	{"never_silent", "never heard", both(savedToo, edit(history.Retry, 2, remove))},
+	{"saved_is_kept", "left out 1", savedToo},
 	{"no_early_word", "was not out", edit(history.Published, 2, at(50))},
-	{"no_jam", "unrecovered", both(factored, round(2, func(e *history.Event) { e.Unrecovered = 1 }))},
-	{"no_jam", "did not publish it", both(factored, spammers(1))},
+	{"no_jam", "unrecovered", round(2, func(e *history.Event) { e.Unrecovered = 1 })},
+	{"no_jam", "did not publish it", spammers(1)},
 	{"exactly_once", "not published", edit(history.Published, 4, remove)},
 	{"exactly_once", "2 times", add(history.Event{Event: history.Published, T: 91, Client: 1, Post: 1, Round: 3})},
 	{"exactly_once", "by the end", edit(history.End, 4, func(e *history.Event) { e.Round = 3 })},
@@ -187,7 +182,7 @@ var usualViolationCases = []violationCase{
 	{"no_needless_abort", "gave_up", round(3, abort(history.GaveUp, 0))},
 	{"no_needless_abort", "overfull", round(3, abort(history.Overfull, 14))},
 	{"no_needless_abort", "too_few", both(round(3, abort(history.TooFew, 0)), round(3, participants(4)))},
-	{"no_needless_abort", "overfull", both(factored, overfull, spammers(31))},
+	{"no_needless_abort", "overfull", both(overfull, spammers(31))},
 	{"nobody_shut_out", "without 1", thin},
 	{"nobody_shut_out", "without 1", both(thin, fault("kill", 70, 80, 1, 2, 3))},
 	{"nobody_shut_out", "without 1", // a liar, but never three faulty at once
@@ -235,7 +230,6 @@ func TestBrokenHistoriesAtTheUsualPeriod(t *testing.T) { requireCaught(t, usual,
 func TestValidHistoriesAtTheUsualPeriod(t *testing.T) {
 	for name, change := range map[string]mutation{
 		"plain":                                both(),
-		"factored":                             factored,
 		"thinned by a liar who is needed":      both(thin, fault("censor", 35, never, 7), fault("kill", 70, never, 1, 2)),
 		"a measured dropout":                   both(thin, dropouts(1)),
 		"a dropout, not measured":              both(thin, func(s *scenario) { s.w.Dropout = 0.1 }),

@@ -22,14 +22,17 @@ import (
 // asks for checks too early, and lies about product shares (factored_shares.go).
 type factored struct {
 	*traitor
+	firstStep int // other than zero for the factors of a whole table
 
 	mu      sync.Mutex
 	rounds  map[uint64]*roundState
 	changed wait.Signal // broadcast when a roundState has changed
 }
 
-func newFactored(t *traitor) tableAttacks {
-	return &factored{traitor: t, rounds: map[uint64]*roundState{}}
+func newFactored(t *traitor) tableAttacks { return factoredFrom(t, 0) }
+
+func factoredFrom(t *traitor, firstStep int) *factored {
+	return &factored{traitor: t, firstStep: firstStep, rounds: map[uint64]*roundState{}}
 }
 
 // A roundState is what a traitor has learned and made in one round.
@@ -61,8 +64,12 @@ var (
 	factoredSteps  = tables.CheckStep(tables.PlaceSlice+1, tally.FirstCheck, tables.PartCoin)
 )
 
-func (*factored) steps() (all, texts int) { return factoredSteps, firstCheckStep }
-func (*factored) convicts(step uint32) bool {
+func (f *factored) steps() (all, texts int) {
+	return f.firstStep + factoredSteps, f.firstStep + firstCheckStep
+}
+
+func (f *factored) convicts(step uint32) bool {
+	step -= uint32(f.firstStep)
 	return step == tables.StepClaims || step == tables.StepTests
 }
 
@@ -118,12 +125,13 @@ func (f *factored) rewrite(c *peerConn, kind string, m wire.Message) ([]wire.Mes
 // prompt opens a feed with a share of every step of every check, long before any is allowed.
 // Sending a share is how a server asks for its peer's share.
 func (f *factored) prompt(c *peerConn, m wire.Message) (messages []wire.Message) {
+	end, first := f.steps()
 	if !c.prompted.Swap(true) {
-		for step := firstCheckStep; step < factoredSteps; step++ {
+		for step := first; step < end; step++ {
 			messages = append(messages, &wire.Share{Step: uint32(step), Bytes: make([]byte, 8)})
 		}
 	}
-	if share, ok := m.(*wire.Share); ok && firstCheckStep <= int(share.Step) && int(share.Step) < factoredSteps {
+	if share, ok := m.(*wire.Share); ok && first <= int(share.Step) && int(share.Step) < end {
 		return messages // a second share of one step would end the feed
 	}
 	return append(messages, m)
@@ -136,6 +144,7 @@ func (f *factored) forgeContributions(round uint64, terms record.Terms) (subs []
 		d := f.forge(round, submission.Contributor(server), terms)
 		post := record.Pad(record.Post{Text: fmt.Sprintf("smuggled in by server %d", f.self)})
 		claim.Encoder{Shape: table.Standard}.Fill(d, &post)
+		d.Header.Claim = append(make([]byte, f.tables.claimSize()-f.claimSize()), d.Header.Claim...)
 		subs = append(subs, d.Seal(terms.SealingKeys))
 	}
 	return subs

@@ -48,7 +48,7 @@ type pendingLie struct {
 }
 
 func (f *factored) observe(round uint64, from int, m wire.Message) {
-	if m, ok := m.(*wire.Share); ok && from == f.self && m.Step == tables.StepCoin && strategyFor(round, 0) == noise && f.On(Lie) {
+	if m, ok := m.(*wire.Share); ok && from == f.self && int(m.Step) == f.firstStep+tables.StepCoin && strategyFor(round, 0) == noise && f.On(Lie) {
 		f.lieAbout(round, 0) // the round has closed, so the log takes hashes
 	}
 	f.mu.Lock()
@@ -56,8 +56,8 @@ func (f *factored) observe(round uint64, from int, m wire.Message) {
 	defer f.changed.Broadcast()
 	switch m := m.(type) {
 	case *wire.Share:
-		if _, _, part, ok := tables.ParseStep(int(m.Step)); ok && part == tables.PartCoin {
-			extend(f.state(round).coins, int(m.Step), from, 0, m.Bytes)
+		if _, _, part, ok := tables.ParseStep(int(m.Step) - f.firstStep); ok && part == tables.PartCoin {
+			extend(f.state(round).coins, int(m.Step)-f.firstStep, from, 0, m.Bytes)
 		}
 	case *wire.Product:
 		if f.On(Lie) && (from == f.self || m.Reveal == 0) {

@@ -93,7 +93,7 @@ func (l submitter) vote(genuine ledger.VerdictVote) {
 		v.Sum[0]++
 		l.submitAsAll(wrong)
 	case l.On(Equivocate):
-		v.Outcome, v.Sum = record.Overfull, [32]byte{}
+		v.Outcome, v.Sum = record.TooFew, [32]byte{}
 		l.signAndSubmit(wrong)
 		l.signAndSubmit(genuine)
 	case !l.On(Withhold):

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
@@ -17,18 +16,24 @@ import (
 )
 
 // whole is the [tableAttacks] for whole tables. It also lies about fragments, and about the sums of
-// buckets.
-type whole struct{ *traitor }
+// buckets. It attacks their factors as it would factored tables.
+type whole struct{ *factored }
 
-func newWhole(t *traitor) tableAttacks { return whole{t} }
+func newWhole(t *traitor) tableAttacks { return whole{factoredFrom(t, int(tally.Steps))} }
 
-func (whole) steps() (all, texts int) { return int(tally.Steps), int(tally.Texts) }
+func (w whole) steps() (all, texts int) {
+	all, _ = w.factored.steps()
+	return all, int(tally.Texts)
+}
 
-func (whole) convicts(step uint32) bool {
-	return tally.Claims <= tally.Step(step) && tally.Step(step) <= tally.Singles
+func (w whole) convicts(step uint32) bool {
+	return uint32(tally.Claims) <= step && step <= uint32(tally.Singles) || w.factored.convicts(step)
 }
 
 func (w whole) falseShare(round uint64, m *wire.Share, through []int) []byte {
+	if int(m.Step) >= w.firstStep {
+		return w.factored.falseShare(round, m, through)
+	}
 	j := field.Element(w.self)
 	by := field.Mul(field.Sub(j, field.Element(through[0])), field.Sub(j, field.Element(through[1])))
 	elements := slices.Clone(field.Elements(m.Bytes))
@@ -54,8 +59,6 @@ func (w whole) forge(round uint64, client uint32, terms record.Terms) *submissio
 	return d.Draft
 }
 
-func (whole) forgeContributions(uint64, record.Terms) []*submission.Submission { return nil }
-
 // serveForgedFragments sends the peer its fragments of any forgeries that it asks for.
 func (c *peerConn) serveForgedFragments(m *wire.WantFragments) {
 	for _, id := range m.Claims {
@@ -66,9 +69,6 @@ func (c *peerConn) serveForgedFragments(m *wire.WantFragments) {
 		}
 	}
 }
-
-func (whole) observe(uint64, int, wire.Message)        {}
-func (whole) interceptStatement(ledger.Statement) bool { return false }
 
 // rewrite deals with fragments, and with the sums of buckets.
 func (w whole) rewrite(c *peerConn, kind string, m wire.Message) ([]wire.Message, bool) {
@@ -103,5 +103,5 @@ func (w whole) rewrite(c *peerConn, kind string, m wire.Message) ([]wire.Message
 			return list(m), true
 		}
 	}
-	return nil, false
+	return w.factored.rewrite(c, kind, m)
 }

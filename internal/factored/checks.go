@@ -78,7 +78,7 @@ func (s *reveals) advance(v *revealState, c *checkState) bool {
 	if c.commitments == nil || c.done() {
 		return false
 	}
-	r, step := s.r, CheckStep(PlaceOf(v.Number(), numSlices(s.kind.Shape, s.crowd.Len())), c.k, c.part)
+	r, step := s.r, s.firstStep+CheckStep(PlaceOf(v.Number(), numSlices(s.kind.Shape, s.crowd.Len())), c.k, c.part)
 	if c.size > 0 {
 		var opened []byte
 		if !r.TryOpen(step, opener(c.size, &opened)) {

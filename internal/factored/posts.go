@@ -30,7 +30,7 @@ func (k Kind) window(size, participants int) int {
 
 // Texts reveals the sheet, and widens it if it does not peel. The server goes on helping its peers
 // until the round has ended. From then on the record is on three honest disks, or void.
-func (f *factoredTable) Texts(_ context.Context, result *record.Record) error {
+func (f *Table) Texts(_ context.Context, result *record.Record) error {
 	r := f.r
 	s, err := f.revealsOf(r.Unended, result.Verdict)
 	if err != nil {

@@ -19,11 +19,11 @@ import (
 )
 
 // idleTable returns the table of a round that does not run.
-func idleTable() *factoredTable {
+func idleTable() *Table {
 	fed := federationtest.New(federationtest.Options{Tables: federation.Factored})
 	host := &round.Host{Config: round.Config{Federation: fed.Federation},
 		Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}, Self: 1}
-	return Standard.NewTable(&round.Round{Host: host}).(*factoredTable)
+	return Standard.NewTable(&round.Round{Host: host}).(*Table)
 }
 
 func TestOnlyTheVerdictsSumIsAdopted(t *testing.T) {

@@ -23,12 +23,13 @@ const patience = 250 * time.Millisecond
 // sheets (docs/factored-tables.md, "Revealing a table"). One mechanism serves them all. The lock
 // guards its fields.
 type reveals struct {
-	r       *round.Round
-	kind    Kind
-	verdict record.Verdict
-	crowd   *tally.Crowd
-	ctx     context.Context // ends with the round
-	stop    context.CancelFunc
+	r         *round.Round
+	kind      Kind
+	firstStep int
+	verdict   record.Verdict
+	crowd     *tally.Crowd
+	ctx       context.Context // ends with the round
+	stop      context.CancelFunc
 
 	released bool           // the verdict is witnessed, so shares may leave
 	basis    ledger.Basis   // of the reveals after the sheet
@@ -60,8 +61,9 @@ type gathering struct {
 	accepted        []byte
 }
 
-func newReveals(r *round.Round, kind Kind, v record.Verdict, crowd *tally.Crowd) *reveals {
-	s := &reveals{r: r, kind: kind, verdict: v, crowd: crowd, window: 1, cores: task.Semaphore{Free: 1}}
+func (f *Table) newReveals(v record.Verdict, crowd *tally.Crowd) *reveals {
+	r := f.r
+	s := &reveals{r: r, kind: f.kind, firstStep: f.firstStep, verdict: v, crowd: crowd, window: 1, cores: task.Semaphore{Free: 1}}
 	s.ctx, s.stop = context.WithCancel(r.Unended)
 	s.gather(s.add(crowd.Sheet()))
 	r.RetryEachPeer(s.ctx, new(task.Group), 2*round.Tick, s.pull) // these write no file, so erasure need not wait

@@ -19,7 +19,7 @@ type requester struct {
 }
 
 // Serve is the only way that a product share leaves the server.
-func (f *factoredTable) Serve(ctx context.Context, to int, wanted wire.Message, conn round.Replier) error {
+func (f *Table) Serve(ctx context.Context, to int, wanted wire.Message, conn round.Replier) error {
 	m, ok := wanted.(*wire.WantProducts)
 	if !ok {
 		return nil

@@ -10,19 +10,35 @@ import (
 
 // Audit opens only masked values, so a round that is given up has shown nothing of its posts.
 // The sum is the audit's coin: it gives the shifts, and five shares of it may never exist again.
-func (f *factoredTable) Audit(ctx context.Context) (v record.Verdict, sum []byte, err error) {
+func (f *Table) Audit(ctx context.Context) (v record.Verdict, sum []byte, err error) {
+	v, coin, crowd, err := f.judge(ctx)
+	if crowd != nil {
+		f.beginReveals(v, crowd) // the sheet's hash need not wait for the verdict, because it shows nothing
+	}
+	return v, coin, err
+}
+
+// AuditOnly is Audit for a caller that may convict more clients, or need no sheet. It commits to nothing,
+// since a hash of the wrong crowd's sheet could never be replaced.
+func (f *Table) AuditOnly(ctx context.Context) (v record.Verdict, coin []byte, err error) {
+	v, coin, _, err = f.judge(ctx)
+	return v, coin, err
+}
+
+// judge returns the verdict. If that is to publish, it also returns the coin and the participants.
+func (f *Table) judge(ctx context.Context) (v record.Verdict, coin []byte, crowd *tally.Crowd, err error) {
 	r, clients := f.r, f.clients()
 	v = record.Verdict{Outcome: record.TooFew, Participants: len(clients)}
 	if len(clients) == 0 || !r.EnoughContributions() {
-		return v, nil, nil
+		return v, nil, nil, nil
 	}
 	closed, err := f.awaitClosed(ctx)
 	if err != nil {
-		return v, nil, err
+		return v, nil, nil, err
 	}
 	coin, audit, convicted, err := f.convict(ctx, closed)
 	if err != nil {
-		return v, nil, err
+		return v, nil, nil, err
 	}
 	for _, index := range convicted {
 		v.Convicted = append(v.Convicted, clients[index])
@@ -30,15 +46,18 @@ func (f *factoredTable) Audit(ctx context.Context) (v record.Verdict, sum []byte
 	slices.Sort(v.Convicted)
 	v.Participants -= len(convicted)
 	if v.Participants < max(r.Federation.MinCrowd, 1) {
-		return v, nil, nil // in a small crowd even the count would say too much
+		return v, nil, nil, nil // in a small crowd even the count would say too much
 	}
-	v.Outcome, v.Sum = record.Published, closed.HashSum(coin)
-	f.beginReveals(v, audit, convicted) // the sheet's hash need not wait for the verdict, because it shows nothing
-	return v, coin, nil
+	v.Outcome, v.Sum = record.Published, f.HashSum(coin)
+	r.Unlocked(func() { crowd = audit.Crowd(convicted) })
+	return v, coin, crowd, nil
 }
 
+// HashSum returns the hash by which a verdict names the audit's coin.
+func (f *Table) HashSum(coin []byte) [32]byte { return f.tallyRound().HashSum(coin) }
+
 // convict opens the audit's three steps, and returns the indices of the clients that fail the audit.
-func (f *factoredTable) convict(
+func (f *Table) convict(
 	ctx context.Context, closed *tally.Round,
 ) (coin []byte, audit *tally.Audit, indices []int, err error) {
 	if coin, err = f.open(ctx, StepCoin, closed.Coin); err != nil {
@@ -58,15 +77,15 @@ func (f *factoredTable) convict(
 }
 
 // open releases the share that work returns, and returns the secrets once five shares agree.
-func (f *factoredTable) open(ctx context.Context, step int, work func() []byte) (secrets []byte, err error) {
+func (f *Table) open(ctx context.Context, step int, work func() []byte) (secrets []byte, err error) {
 	var mine []byte
 	f.r.Unlocked(func() { mine = work() })
-	err = f.r.OpenShares(ctx, step, mine, opener(len(mine), &secrets))
+	err = f.r.OpenShares(ctx, f.firstStep+step, mine, opener(len(mine), &secrets))
 	return secrets, err
 }
 
-func (f *factoredTable) Adopt(v record.Verdict, sum []byte) bool {
-	if len(sum) != tally.CoinSize || f.tallyRound().HashSum(sum) != v.Sum {
+func (f *Table) Adopt(v record.Verdict, sum []byte) bool {
+	if len(sum) != tally.CoinSize || f.HashSum(sum) != v.Sum {
 		return false
 	}
 	f.coin = tally.Coin(sum)
@@ -74,7 +93,7 @@ func (f *factoredTable) Adopt(v record.Verdict, sum []byte) bool {
 }
 
 // revealsOf returns the reveals of a decided round.
-func (f *factoredTable) revealsOf(ctx context.Context, v record.Verdict) (*reveals, error) {
+func (f *Table) revealsOf(ctx context.Context, v record.Verdict) (*reveals, error) {
 	if f.reveals != nil && f.reveals.verdict.Sum == v.Sum && slices.Equal(f.reveals.verdict.Convicted, v.Convicted) {
 		return f.reveals, nil
 	}
@@ -89,19 +108,17 @@ func (f *factoredTable) revealsOf(ctx context.Context, v record.Verdict) (*revea
 			convicted = append(convicted, index)
 		}
 	}
-	var audit *tally.Audit
+	var crowd *tally.Crowd
 	coin := f.coin
-	f.r.Unlocked(func() { audit = closed.Audit(coin) })
-	f.beginReveals(v, audit, convicted)
+	f.r.Unlocked(func() { crowd = closed.Audit(coin).Crowd(convicted) })
+	f.beginReveals(v, crowd)
 	return f.reveals, nil
 }
 
 // beginReveals begins work on the sheet of a verdict. No share leaves until [reveals.release].
-func (f *factoredTable) beginReveals(v record.Verdict, audit *tally.Audit, convicted []int) {
+func (f *Table) beginReveals(v record.Verdict, crowd *tally.Crowd) {
 	if f.reveals != nil {
 		f.reveals.stop()
 	}
-	var crowd *tally.Crowd
-	f.r.Unlocked(func() { crowd = audit.Crowd(convicted) })
-	f.reveals = newReveals(f.r, f.kind, v, crowd)
+	f.reveals = f.newReveals(v, crowd)
 }

@@ -16,7 +16,7 @@ func For(fed *federation.Federation, uplinkMbit int) round.Kind {
 	case federation.Factored:
 		return factored.Standard
 	case federation.Whole:
-		return whole.New(uplinkMbit)
+		return whole.New(factored.Standard, uplinkMbit)
 	}
 	panic("kinds: this program was built without " + string(fed.Tables) + " tables")
 }

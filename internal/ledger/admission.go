@@ -69,7 +69,7 @@ func (r *round) markAdmitted(t *tally, place int) {
 // wants reports whether r has yet to admit a client that is in good standing, or a contribution that it needs.
 func (l *Ledger) wants(r *round, number uint64, id uint32) bool {
 	if server, ok := submission.ContributorOf(id); ok {
-		return l.factored() && !r.contributed.has(server)
+		return !r.contributed.has(server)
 	}
 	c := l.client(id)
 	return c != nil && l.standing(c, id) == federation.Enrolled && !l.recentOf(id).admissions.include(number)

@@ -13,7 +13,7 @@ const SliceSize = 2048
 // SetSliceSize is for a simulation whose slices are smaller than [SliceSize]. No snapshot has it.
 func (l *Ledger) SetSliceSize(participants int) { l.sliceSize = participants }
 
-// Commit gives the hash of the server's product share for one reveal of a factored round. It counts
+// Commit gives the hash of the server's product share for one reveal of a factored or rescued round. It counts
 // from the close until the round has ended. It names no verdict, because honest servers all convict alike.
 type Commit struct {
 	Round  uint64
@@ -54,7 +54,7 @@ func (r View) Commitments(reveal int) []Commitment { return commitments(r.Commit
 
 // maxReveals returns how many reveals a closed round can have, whoever is convicted.
 func (l *Ledger) maxReveals(r *round) int {
-	if !l.factored() || r.closedAt.IsZero() {
+	if r.closedAt.IsZero() {
 		return 0
 	}
 	return 2 + (r.admitted()+l.sliceSize-1)/l.sliceSize

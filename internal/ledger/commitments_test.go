@@ -87,7 +87,6 @@ func TestHashesLastFromTheCloseToTheEnd(t *testing.T) {
 			t.Errorf("%s: the round is %+v", name, r)
 		}
 	}
-	closedLedgerOf(t, whole).refuses(errNoEffect, Commit{Round: 2}, 1)
 }
 
 // Commits are urgent, and every snapshot has them.

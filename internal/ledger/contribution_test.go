@@ -26,7 +26,9 @@ func TestContributionIsAdmittedAsAClientIs(t *testing.T) {
 	w.wantAdmitted(2, 1, submission.Contributor(7))
 
 	w = openedLedger(t, whole, 2)
-	w.refuses(errNoEffect, roster(2, contribution(1, 0)), 1)
+	w.pass(1, roster(2, contribution(1, 0)), 1, 2, 3, 4, 5)
+	w.restore()
+	w.wantAdmitted(2, submission.Contributor(1))
 }
 
 // With only hostile clients and the two liars' contributions, the liars know every coin.

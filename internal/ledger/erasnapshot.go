@@ -61,5 +61,5 @@ func (l *Ledger) serializeEraStart(c *coder.Coder) {
 func (l *Ledger) serializeEraEnd(c *coder.Coder) {
 	l.sizer.serialize(c)
 	c.Uint64(&l.firstRound)
-	coder.Number(c, &l.lastCapacity, 2)
+	c.Fixed(l.unused[:])
 }

@@ -26,12 +26,12 @@ import (
 var update = flag.Bool("update", false, "rewrite the test vectors")
 
 // vectorBlocks is a list of blocks that uses most kinds of statement, and leaves a round
-// at every stage. With whole tables, the contributions and Commits have no effect. With factored tables, Audited has none.
+// at every stage. With factored tables, Audited has none.
 func vectorBlocks(fed *federationtest.Federation) [][]Signed {
 	n := fed.Newsrooms[0]
-	verdict := record.Verdict{Outcome: record.Overfull, Participants: 5000, Count: 3000, Unrecovered: 2990, Convicted: []uint32{2}, Sum: [32]byte{9}}
+	verdict := record.Verdict{Outcome: record.TooFew, Participants: 5000, Count: 3000, Convicted: []uint32{2}, Sum: [32]byte{9}}
 	if fed.Tables == federation.Factored {
-		verdict.Outcome, verdict.Count, verdict.Unrecovered = record.TooFew, 0, 0
+		verdict.Count = 0
 	}
 	return [][]Signed{
 		from(SealingKey{1, []byte("sealing key")}, seven...),

@@ -68,9 +68,9 @@ func serializeChange(c *coder.Coder, change *federation.Change) {
 
 // eraChange is the ledger's part in changes of era.
 type eraChange struct {
-	keyQuorumAt  time.Time // when five servers first had sealing keys
-	lastCapacity int       // of the last whole table before a change; the first table after it is no smaller
-	changeVotes  pendingVotes[ChangeVote]
+	keyQuorumAt time.Time // when five servers first had sealing keys
+	unused      [2]byte   // of an era snapshot, in which earlier programs kept the size of a table that had grown
+	changeVotes pendingVotes[ChangeVote]
 	// succession is nil until a change carries. Its SnapshotHash is set once the ledger is frozen.
 	succession *federation.Succession
 }
@@ -120,7 +120,6 @@ func (e ChangeVote) expiry() time.Time { return e.Expires }
 func (e ChangeVote) apply(l *Ledger, from int) {
 	if l.changeVotes.cast(e, from).quorum() {
 		l.changeVotes = pendingVotes[ChangeVote]{}
-		l.lastCapacity = l.rounds[len(l.rounds)-1].terms.Capacity
 		l.succession = &federation.Succession{Change: e.Change, First: l.firstRound + uint64(len(l.rounds))}
 		if last := l.rounds[len(l.rounds)-1]; l.fed.Lag() == 1 && l.numClosed < len(l.rounds) && l.beginning(last).After(l.now) {
 			last.closeVotes.abort() // or the change would wait for it

@@ -33,10 +33,7 @@ func (l *Ledger) nextTerms(r *round) record.Terms {
 		t.Deadline = l.deadline(time.Time{})
 	}
 	if !l.factored() {
-		t.Capacity, t.Chance = l.sizer.next(l.fed, r.verdict, r.terms, newest)
-		if r.verdict.Outcome == record.Opening {
-			t.Capacity = max(t.Capacity, l.lastCapacity)
-		}
+		t.Capacity = l.sizer.next(l.fed, r.verdict, newest.Capacity)
 	}
 	for i, s := range l.servers {
 		if round <= s.keyRound+keyLives*KeyRounds(l.fed) {

@@ -22,7 +22,14 @@ import (
 // factoredDriver is the part of [TestPrivacy] that is special to factored tables.
 type factoredDriver struct{ *privacyHarness }
 
-func (s factoredDriver) steps() int { return productStep(sheets) + 1 }
+func (s factoredDriver) steps() []int { return upTo(productStep(sheets)) }
+
+func upTo(last int) (steps []int) {
+	for step := range last + 1 {
+		steps = append(steps, step)
+	}
+	return steps
+}
 
 func (s factoredDriver) attack(by *manualClient, malformed bool) {
 	if malformed {
@@ -91,7 +98,8 @@ func (s factoredDriver) oracle(p *roundResult) oracle {
 	coin := tally.Coin(open(factored.StepCoin, func(i int) []byte {
 		rounds[i] = &tally.Round{Federation: s.id, Number: f.number, Shape: table.Standard, Server: i + 1}
 		for _, u := range clients {
-			rounds[i].Clients = append(rounds[i].Clients, &tally.Client{Claim: u.Header.Claim, Keys: s.keysOf(u, i+1)})
+			factors := u.Header.Claim[len(u.Header.Claim)-claim.Size(table.Standard):]
+			rounds[i].Clients = append(rounds[i].Clients, &tally.Client{Claim: factors, Keys: s.keysOf(u, i+1)})
 		}
 		for _, u := range contributions {
 			rounds[i].Contributions = append(rounds[i].Contributions, s.keysOf(u, i+1))
@@ -140,7 +148,7 @@ func (s factoredDriver) oracle(p *roundResult) oracle {
 	if keepOwn(sheet); p.record.Outcome != record.Published {
 		return f
 	}
-	if reveal(sheet); p.record.Count > privacyWidensAbove {
+	if reveal(sheet); p.record.Count > privacyWidensAbove && s.fed.Tables == federation.Factored {
 		public = reveal(slice)
 		for _, w := range widenings {
 			w.Add(0, public)

@@ -59,8 +59,8 @@ type kindDriver interface {
 	attack(by *manualClient, malformed bool)
 	// runScenarios runs the scenarios that only this kind has.
 	runScenarios()
-	// steps returns how many steps have shares.
-	steps() int
+	// steps returns the steps whose shares the scenarios must bring out.
+	steps() []int
 	// read returns the post in an upload, if there is one and the seeds are right.
 	read(terms record.Terms, u *recordedUpload, seeds map[submission.Pair]submission.Seed) []record.Post
 	oracle(*roundResult) oracle

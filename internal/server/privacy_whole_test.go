@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternwall/lanternwall/drill/traitor"
+	"github.com/lanternwall/lanternwall/internal/factored"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/audit"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
@@ -27,7 +28,9 @@ func newWholeDriver(s *privacyHarness) kindDriver {
 	return wholeDriver{s, map[*recordedUpload]table.Item{}}
 }
 
-func (w wholeDriver) steps() int { return int(tally.Steps) }
+func (w wholeDriver) steps() []int {
+	return append(upTo(int(tally.Steps)+factored.StepTests), productStep(sheet))
+}
 
 func (w wholeDriver) runScenarios() {
 	var attackers []*manualClient
@@ -39,11 +42,21 @@ func (w wholeDriver) runScenarios() {
 
 	w.runScenario(scenario{name: "a jam", attack: func() { w.jam(attackers[:3]) },
 		done: func(r *roundResult) bool {
-			return r.record.Outcome == record.Published && r.withheld > 0 && r.published > 0
+			return w.wasRescued(r) && r.published > 1
 		}})
 
 	w.runScenario(scenario{name: "a burst", posters: len(w.crowd), attack: func() { w.jam(attackers) },
-		done: func(r *roundResult) bool { return r.record.Outcome == record.Overfull && r.withheld > 1 }})
+		done: func(r *roundResult) bool {
+			return w.wasRescued(r) && r.record.Count > len(attackers) && r.published > 1
+		}})
+}
+
+func (w wholeDriver) wasRescued(r *roundResult) bool {
+	published := r.record.Outcome == record.Published
+	if published && r.withheld > 0 {
+		w.t.Errorf("round %d is published without %d honest posts", r.record.Number, r.withheld)
+	}
+	return published && r.oracle.(*wholeOracle).plan.Unrecovered > 0
 }
 
 func (w wholeDriver) scheme(round uint64, terms record.Terms) upload.Scheme {
@@ -60,6 +73,7 @@ func (w wholeDriver) submit(by *manualClient, e table.Item, malformed bool) {
 	d := w.scheme(w.round, w.terms()).NewDraft(by.id)
 	d.Deal(by.key, submission.Life(w.fed.Period))
 	d.Claim(e)
+	d.Factor(new(record.Pad(record.Post{Text: "another post than in the table"})))
 	d.Encrypt(e)
 	d.Commit()
 	if malformed {
@@ -123,6 +137,8 @@ type wholeOracle struct {
 	*roundResult
 	scheme  upload.Scheme
 	allowed [tally.Steps]points
+	factors oracle
+	buckets [][]*recordedUpload // without the contributions
 
 	// What the traitors know: their own points, and what is public or theirs.
 	items      map[*recordedUpload]table.Item
@@ -136,6 +152,12 @@ func (p *wholeOracle) searched(step tally.Step) bool {
 }
 
 func (p *wholeOracle) allows(s receivedShare) bool {
+	if s.Step >= uint32(tally.Steps) {
+		if int(s.Step) != productStep(sheet) { // no round here is widened, so no check has that number
+			s.Step -= uint32(tally.Steps)
+		}
+		return (s.Step <= factored.StepTests || p.plan.Unrecovered > 0) && p.factors.allows(s)
+	}
 	return p.searched(tally.Step(s.Step)) && slices.Equal(field.Elements(s.Bytes), p.allowed[s.Step][s.from-1])
 }
 
@@ -179,10 +201,15 @@ func (p *wholeOracle) fragment(n int, uploads []*recordedUpload) field.Vector {
 func (w wholeDriver) oracle(round *roundResult) oracle {
 	scheme := w.scheme(round.record.Number, round.terms)
 	p, shape := &wholeOracle{roundResult: round, scheme: scheme, items: w.items}, scheme.Shape
-	if len(p.buckets) > 0 {
+	p.factors = factoredDriver{w.privacyHarness}.oracle(round)
+	if len(round.admitted()) > 0 {
 		w.lock.Lock()
-		refs := w.recording.buckets[round.record.Number]
+		refs := slices.Clone(w.recording.buckets[round.record.Number])
 		w.lock.Unlock()
+		for b, bucket := range round.buckets {
+			p.buckets = append(p.buckets, slices.DeleteFunc(slices.Clone(bucket), func(u *recordedUpload) bool { return u == nil }))
+			refs[b] = slices.DeleteFunc(slices.Clone(refs[b]), func(ref submission.Ref) bool { return ref.Client > submission.Contributor(0) })
+		}
 		p.allowAudit(refs)
 	}
 
@@ -195,7 +222,7 @@ func (w wholeDriver) oracle(round *roundResult) oracle {
 			p.allowed[tally.Tags] = eachServer(func(n int) field.Vector { return shape.TagElements(p.pads[n-1]) })
 		}
 	}
-	if p.record.Outcome == record.Published {
+	if p.record.Outcome == record.Published && p.plan.Unrecovered == 0 {
 		p.allowed[tally.Texts] = eachServer(func(n int) field.Vector { return p.plan.Solve(p.minus(p.pads[n-1])) })
 	}
 	return p
@@ -241,7 +268,7 @@ func (p *wholeOracle) allowAudit(refs [][]submission.Ref) {
 		}
 		opened = opened[len(bucket)*audit.BlindedElements:]
 	}
-	groups := p.buckets
+	groups := slices.DeleteFunc(slices.Clone(p.buckets), func(b []*recordedUpload) bool { return len(b) == 0 })
 	for step := tally.Buckets; len(groups) > 0; step++ {
 		p.allowed[step] = eachServer(func(n int) (tests field.Vector) {
 			for _, group := range groups {
@@ -267,9 +294,11 @@ func (p *wholeOracle) allowAudit(refs [][]submission.Ref) {
 
 func (p *wholeOracle) reconstruct(heard []receivedShare) (posts []record.Post) {
 	for _, s := range heard {
-		posts = append(posts, p.fromOne(s)...)
+		if s.Step < uint32(tally.Steps) {
+			posts = append(posts, p.fromOne(s)...)
+		}
 	}
-	return posts
+	return append(posts, p.factors.reconstruct(heard)...)
 }
 
 // fromOne returns the posts that the traitors can work out from one honest

@@ -187,7 +187,7 @@ func (r *recording) sawEveryStep() bool {
 	for _, s := range r.shares {
 		steps[s.Step] = true
 	}
-	return len(steps) == r.kind.steps()
+	return len(steps) == len(r.kind.steps())
 }
 
 func (r *recording) record(round uint64, from int, m wire.Message) {
@@ -382,7 +382,7 @@ func (s *privacyHarness) checkSeeds(t *testing.T) {
 
 // checkShares: every share that an honest server released is, byte for byte, one that the rules name.
 func (r *recording) checkShares(t *testing.T) {
-	steps := make([]int, r.kind.steps())
+	steps := map[uint32]int{}
 	wrong := map[[2]uint64]bool{}
 	for _, s := range r.shares {
 		round, step := r.rounds[s.round], s.Step
@@ -394,7 +394,7 @@ func (r *recording) checkShares(t *testing.T) {
 		}
 	}
 	t.Logf("shares by step: %v", steps)
-	if slices.Contains(steps, 0) {
+	if slices.ContainsFunc(r.kind.steps(), func(step int) bool { return steps[uint32(step)] == 0 }) {
 		t.Error("some step was never recorded")
 	}
 }

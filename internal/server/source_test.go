@@ -114,6 +114,7 @@ func (s *manualClient) build(text string, tamper func(*upload.Draft)) *submissio
 	d := scheme.NewDraft(s.id)
 	d.Deal(s.key, submission.Life(s.g.fed.Period))
 	d.Claim(item)
+	d.Factor(new(record.Pad(record.Post{Text: text})))
 	d.Encrypt(item)
 	d.Commit()
 	tamper(d)
@@ -273,9 +274,7 @@ func (s *manualClient) deliver(n int, sub *submission.Submission) wire.Conn {
 func (s *manualClient) save(n int, sub *submission.Submission) []int {
 	s.g.t.Helper()
 	signers := s.receipts(s.deliver(n, sub), sub)
-	if s.g.fed.Tables == federation.Factored {
-		s.g.awaitContributions(n, sub.Header)
-	}
+	s.g.awaitContributions(n, sub.Header)
 	return signers
 }
 

@@ -38,9 +38,8 @@ func (w *testCluster) checkPublished(s *server, r *record.Record) {
 	}
 	w.bulletin = append(w.bulletin, r)
 	w.attack(r.Number+2, r.Next)
-	if r.Next.Chance < record.Certain {
-		w.logf("chance below one: round %d", r.Number+2)
-	}
+	w.require(r.Next.Chance == record.Certain && r.Next.Capacity <= w.fed.Capacity,
+		"promise 2: members have changed the terms of round %d", r.Number+2)
 	t := w.round(r.Number)
 	if r.Outcome == record.GaveUp && t.shares[w.tagsStep()-1] != nil {
 		w.logf("gave up after the audit: round %d", r.Number)
@@ -63,7 +62,7 @@ func (w *testCluster) checkPublished(s *server, r *record.Record) {
 			w.published[u.post.Text] = true
 		}
 	}
-	w.require(missing <= r.Unrecovered || r.Unrecovered == 1 && w.fed.Tables == federation.Factored,
+	w.require(missing == 0 || r.Unrecovered == 1,
 		"invariant 4: round %d has lost %d posts, and admits to %d", r.Number, missing, r.Unrecovered)
 }
 

@@ -24,6 +24,7 @@ type client struct {
 	key    ed25519.PrivateKey
 	node
 	hostile    bool
+	scripted   bool      // as an attacker, it sends only what a script says
 	attackRate float64   // the chance that an attacker's submission is an attack
 	floods     bool      // as an attacker, it posts in every round, to overflow the sheet
 	forged     []*upload // all that it has made as an attacker
@@ -181,7 +182,7 @@ func (s *clientRun) Build(round uint64, terms record.Terms, cutOff time.Time, nu
 		}
 	}
 	post := s.outbox.Take(outbox.NextRound{
-		Round: round, Chance: terms.Chance, CutOff: cutOff, Now: s.time().Wall, Random: uint16(w.Uint32()),
+		Round: round, CutOff: cutOff, Now: s.time().Wall, WaitRandom: w.Uint32(),
 		Nonces: outbox.Nonces{Secret: [32]byte{byte(w.Uint64())}, Max: table.MaxNonce()},
 	})
 	w.require(!slices.Contains(s.voided, post.ID), "promise 4: client %d sends a voided post again unasked", number)
@@ -214,10 +215,10 @@ func (s *clientRun) Settle(res session.Result) {
 	s.sender.StepTo(res.Record.Number + 1)
 	s.outbox.Count(res.Record.Number, res.Missed, res.Age, s.time().Wall)
 	id, published, _ := s.outbox.Settle(res.Record, outbox.Evidence{
-		Federation: s.w.fed.ID(), Included: res.Included, Digests: res.Digests, WholeTables: s.w.fed.Tables == federation.Whole,
+		Federation: s.w.fed.ID(), Included: res.Included, Digests: res.Digests,
 	})
-	// The liars may have read the text of a voided round, or in a stuck cell of a factored one.
-	stuck := !published && res.Record.Unrecovered > 0 && s.w.fed.Tables == federation.Factored
+	// The liars may have read the text of a voided round, or in a stuck cell of a sheet.
+	stuck := !published && res.Record.Unrecovered > 0
 	if id != 0 && (res.Record.Outcome == record.Voided || stuck) {
 		s.voided = append(s.voided, id)
 	}
@@ -235,7 +236,7 @@ func (w *testCluster) attack(round uint64, terms record.Terms) {
 			if c.entry = nil; round%2 == 0 {
 				c.entry = entry
 			}
-			if c.hostile && (w.calmRound == 0 || round <= w.calmRound) {
+			if c.hostile && !c.scripted && (w.calmRound == 0 || round <= w.calmRound) {
 				c.attack(round, terms, victims)
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -24,10 +25,11 @@ import (
 type factoredTables struct {
 	*testCluster
 	factored.Kind
-	ownShape map[int]*table.Shape // by server, if a script has given it one
-	reveals  map[uint64]*revealsModel
-	attacks  map[reveal]*revealAttack
-	favoured map[uint64][]int // by round: the only servers that the liars help, if any
+	firstStep int                  // in the feed; other than zero if these are the factors of whole tables
+	ownShape  map[int]*table.Shape // by server, if a script has given it one
+	reveals   map[uint64]*revealsModel
+	attacks   map[reveal]*revealAttack
+	favoured  map[uint64][]int // by round: the only servers that the liars help, if any
 	// liarsCommit, if a script sets it, is every [revealAttack]'s hash.
 	liarsCommit string
 }
@@ -114,7 +116,15 @@ func (k *factoredTables) forge(u *upload, round uint64, _ record.Terms, maliciou
 }
 
 func (k *factoredTables) expect(r ledger.View, buckets [][]*upload) *expectation {
-	e, clients := &expectation{sizes: map[int]int{}}, slices.Concat(buckets...)
+	e := k.expectAudit(r, slices.Concat(buckets...), func(u *upload) bool { return u.broken })
+	if e.verdict.Outcome == record.Published {
+		k.expectReveals(r.Number, e)
+	}
+	return e
+}
+
+func (k *factoredTables) expectAudit(r ledger.View, clients []*upload, isBroken func(*upload) bool) *expectation {
+	e := &expectation{sizes: map[int]int{}}
 	v := &e.verdict
 	v.Outcome, v.Participants = record.TooFew, len(clients)
 	contributions := slices.DeleteFunc(slices.Concat(r.Buckets...), func(ref submission.Ref) bool { return !isContributor(ref.Client) })
@@ -123,11 +133,11 @@ func (k *factoredTables) expect(r ledger.View, buckets [][]*upload) *expectation
 		return e
 	}
 	if len(clients) > 0 {
-		e.sizes[factored.StepCoin] = tally.CoinSize
-		e.sizes[factored.StepClaims], e.sizes[factored.StepTests] = len(clients)*audit.ClaimsSize, len(clients)*gf.ElementSize
+		e.sizes[k.firstStep+factored.StepCoin] = tally.CoinSize
+		e.sizes[k.firstStep+factored.StepClaims], e.sizes[k.firstStep+factored.StepTests] = len(clients)*audit.ClaimsSize, len(clients)*gf.ElementSize
 	}
 	for _, u := range clients {
-		if u.broken {
+		if isBroken(u) {
 			v.Convicted = append(v.Convicted, u.client.number)
 		} else {
 			e.participants = append(e.participants, u)
@@ -137,6 +147,10 @@ func (k *factoredTables) expect(r ledger.View, buckets [][]*upload) *expectation
 		return e
 	}
 	v.Outcome = record.Published
+	return e
+}
+
+func (k *factoredTables) expectReveals(round uint64, e *expectation) {
 	for _, u := range e.participants {
 		if u.counts {
 			e.counted++
@@ -146,19 +160,18 @@ func (k *factoredTables) expect(r ledger.View, buckets [][]*upload) *expectation
 		}
 	}
 	record.Sort(e.posts)
-	m := k.newRevealsModel(r.Number, v.Participants)
+	m := k.newRevealsModel(round, len(e.participants))
 	for n, reveal := range m.all {
 		for check := tally.FirstCheck; check <= tally.LastCheck; check++ {
 			for part, size := range []int{tally.CoinSize, reveal.BlindedSize(), gf.ElementSize} {
-				e.sizes[factored.CheckStep(m.place(n), check, factored.Part(part))] = size
+				e.sizes[k.firstStep+factored.CheckStep(m.place(n), check, factored.Part(part))] = size
 			}
 		}
 	}
-	return e
 }
 
 func (k *factoredTables) checkShare(r *serverRun, round uint64, step int, mine []byte) {
-	points := (*share.Shares)(k.round(round).shares[step])
+	points := (*share.Shares)(k.round(round).shares[k.firstStep+step])
 	others := slices.DeleteFunc(points.Senders(len(mine)), func(server int) bool { return server == r.number })
 	k.require(len(others) < 3 || points.Fits([]int{r.number}, others[:3]),
 		"invariant 1: server %d's share of the %s of round %d is not of the same values as the others'", r.number, k.stepName(step), round)
@@ -184,8 +197,8 @@ func (k *factoredTables) checkShare(r *serverRun, round uint64, step int, mine [
 	}
 }
 
-func (*factoredTables) addQuadratic(b []byte, server, zero, other int) []byte {
-	return xor(b, bytes.Repeat([]byte{share.Vanishing(server, zero, other)}, len(b)))
+func (*factoredTables) addQuadratic(m *wire.Share, server, zero, other int) []byte {
+	return xor(m.Bytes, bytes.Repeat([]byte{share.Vanishing(server, zero, other)}, len(m.Bytes)))
 }
 
 func xor(a, b []byte) []byte {

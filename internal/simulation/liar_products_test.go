@@ -64,7 +64,7 @@ func (k *factoredTables) allowsStatement(r *serverRun, e ledger.Statement) bool 
 		}
 		return false
 	case ledger.Opened:
-		if k.favourites(e.Round) != nil && k.reveals[e.Round].widened {
+		if k.favourites(e.Round) != nil && k.reveals[e.Round] != nil && k.reveals[e.Round].widened {
 			k.logf("helped three to the end of a widening: server %d, round %d", r.number, e.Round)
 		}
 		return k.favourites(e.Round) == nil

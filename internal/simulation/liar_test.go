@@ -24,7 +24,7 @@ func (r *serverRun) corruptMessage(to *server, request, m wire.Message) []wire.M
 	switch share := m.(type) {
 	case *wire.Share:
 		if to == w.victim {
-			return []wire.Message{&wire.Share{Step: share.Step, Bytes: r.conspire(to, share.Bytes)}}
+			return []wire.Message{&wire.Share{Step: share.Step, Bytes: r.conspire(to, share)}}
 		}
 		attacked = w.kind.attackShare(r, to, request.(*wire.Subscribe).Round, m)
 	case *wire.Product:
@@ -54,7 +54,7 @@ func (r *serverRun) corruptMessage(to *server, request, m wire.Message) []wire.M
 		case "one bit":
 			b = w.flipBit(b)
 		case "conspiracy":
-			b = r.conspire(to, b)
+			b = r.conspire(to, original)
 		}
 		m = &wire.Share{Step: original.Step, Bytes: b}
 	case *wire.Product:
@@ -107,7 +107,7 @@ func (r *serverRun) corruptMessage(to *server, request, m wire.Message) []wire.M
 
 // conspire falsifies a share. All liars add the same quadratic, which is zero at the victim and at
 // the first other honest server. So with two liars, four shares agree on a false result.
-func (r *serverRun) conspire(victim *server, share []byte) []byte {
+func (r *serverRun) conspire(victim *server, share *wire.Share) []byte {
 	other := slices.IndexFunc(r.w.servers[:], func(o *server) bool { return o.fault != lies && o != victim }) + 1
 	return r.w.kind.addQuadratic(share, r.number, victim.number, other)
 }

@@ -36,10 +36,10 @@ var (
 // coverageGoals must each be reached in any long run, or the simulation has gone
 // blind to something. They are the starts of lines in a schedule's event log.
 var coverageGoals = append(productGoals(),
-	"outcome published", "outcome too_few", "outcome overfull", "outcome gave_up", "outcome stalled", "stood still",
+	"outcome published", "outcome too_few", "rescued after its tags", "rescued without tags", "restarted at whole factors sheet", "outcome gave_up", "outcome stalled", "stood still",
 	"opened groups", "opened singles", "opened texts", "convicted", "cancelled", "unrecovered", "retried", "receipt",
 	"gave up after the audit", "audited against votes to give up", "voided before its verdict", "took an audit",
-	"restarted at whole ciphertext", "chance below one", "wiped", "gone", "old disk", "all seven restarted", "erased a key",
+	"restarted at whole ciphertext", "wiped", "gone", "old disk", "all seven restarted", "erased a key",
 	"restarted at a write", "restarted at an entry", "restarted at whole claims", "restarted at whole tags", "restarted at whole texts",
 	"committed last", "widened", "overflowed", "wiped in a widening", "helped three to the end of a widening", "resumed a share",
 	"ended before the round before", "found a slice damaged",

@@ -25,7 +25,7 @@ func (w *testCluster) awaitAudit() uint64 {
 
 func (w *testCluster) opensTags(m wire.Message) bool {
 	share, ok := m.(*wire.Share)
-	return w.opensTexts(m) || ok && int(share.Step) >= w.tagsStep()
+	return w.opensTexts(m) || ok && w.tellsOfPosts(int(share.Step))
 }
 
 // Servers 4 and 5 get no client's submission, and no share. The other five audit the round. Then 6
@@ -51,7 +51,7 @@ func TestAnAuditedRoundWaitsAndComesOutWithFiveHonestServers(t *testing.T) {
 			w.heal()
 			w.await("the round is out", func() bool { return len(w.bulletin) > int(waiting) })
 			outcome := w.bulletin[waiting].Outcome
-			w.require(outcome == record.Published || outcome == record.Overfull, "round %d is %v", waiting, outcome)
+			w.require(outcome == record.Published, "round %d is %v", waiting, outcome)
 		})
 	}
 }

@@ -5,12 +5,13 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/lanternwall/lanternwall/internal/kinds"
-	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
+	"github.com/lanternwall/lanternwall/internal/factored/claim"
+	sheet "github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	wholekind "github.com/lanternwall/lanternwall/internal/whole"
 	"github.com/lanternwall/lanternwall/internal/whole/audit"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
@@ -24,13 +25,17 @@ import (
 // wholeTables is the [kind] of whole tables.
 type wholeTables struct {
 	*testCluster
-	sums map[uint64]*wholeSum
+	sums    map[uint64]*wholeSum
+	factors *factoredTables                 // for rescues
+	aim     func(u *upload, s whole.Scheme) // if a script sets it, makes every attack
 }
 
 // A wholeUpload is what is inside one.
 type wholeUpload struct {
 	item   table.Item
 	excess field.Vector // its table less that of its item, or nil
+
+	falseFactors bool
 }
 
 // A wholeSum is a closed round's participants, added up.
@@ -40,9 +45,24 @@ type wholeSum struct {
 	opened            [tally.Steps]*share.Opened
 }
 
-func newWholeTables(w *testCluster, _ int) kind { return wholeTables{w, map[uint64]*wholeSum{}} }
+// factorsFrom is the first step of the factors.
+const factorsFrom = int(tally.Steps)
+
+func newWholeTables(w *testCluster, clients int) kind {
+	factors := newFactoredTables(w, clients).(*factoredTables)
+	factors.firstStep = factorsFrom
+	return wholeTables{testCluster: w, sums: map[uint64]*wholeSum{}, factors: factors}
+}
+
+func (k wholeTables) scheme(round uint64, terms record.Terms) whole.Scheme {
+	s := whole.For(k.fed.ID(), round, terms)
+	s.Sheet = k.factors.Shape
+	return s
+}
 
 func inside(u *upload) *wholeUpload { return u.inside.(*wholeUpload) }
+
+func hasFalseFactors(u *upload) bool { return inside(u).falseFactors }
 
 func elements(b []byte) field.Vector {
 	return must.Get(field.Parse(slices.Clone(b), len(b)/field.ElementSize))
@@ -54,18 +74,30 @@ func (wholeTables) steps() (names []string) {
 	for step := range tally.Steps {
 		names = append(names, step.String())
 	}
+	for _, name := range factoredSteps {
+		names = append(names, "factors "+name)
+	}
 	return names
 }
 
-func (k wholeTables) forServer(int) round.Kind { return kinds.For(k.fed.Federation, 0) }
+func (k wholeTables) forServer(int) round.Kind { return wholekind.New(k.factors.Kind, 0) }
 
 func (k wholeTables) encoder(round uint64, terms record.Terms) submission.Encoder {
-	return encoder.For(k.fed.Federation, round, terms)
+	return k.scheme(round, terms)
 }
 
-func (wholeTables) stepName(step int) string { return tally.Step(step).String() }
-func (wholeTables) tagsStep() int            { return int(tally.Tags) }
-func (wholeTables) opensTexts(step int) bool { return tally.Step(step) == tally.Texts }
+func (wholeTables) tagsStep() int { return int(tally.Tags) }
+
+func (k wholeTables) stepName(step int) string {
+	if step >= factorsFrom {
+		return "factors " + k.factors.stepName(step-factorsFrom)
+	}
+	return tally.Step(step).String()
+}
+
+func (k wholeTables) opensTexts(step int) bool {
+	return step == int(tally.Texts) || k.factors.opensTexts(step-factorsFrom)
+}
 
 // learn decrypts the table, to find the cells that the client drew.
 func (k wholeTables) learn(u *upload, terms record.Terms) {
@@ -74,7 +106,7 @@ func (k wholeTables) learn(u *upload, terms record.Terms) {
 	if !u.counts {
 		return
 	}
-	s := whole.For(k.fed.ID(), u.Header.Round, terms)
+	s := k.scheme(u.Header.Round, terms)
 	empty := &whole.Draft{Draft: &submission.Draft{Header: u.Header, Seeds: u.seeds}, Scheme: s}
 	empty.Encrypt(table.Item{})
 	plain := elements(u.Body)
@@ -92,11 +124,22 @@ func (k wholeTables) learn(u *upload, terms record.Terms) {
 // forge sees every secret of the round, which no real attacker does, so that it can aim
 // at honest posts.
 func (k wholeTables) forge(u *upload, round uint64, terms record.Terms, malicious bool) *submission.Draft {
-	s := whole.For(k.fed.ID(), round, terms)
+	s := k.scheme(round, terms)
 	d, in := &whole.Draft{Draft: k.newDraft(u, round), Scheme: s}, &wholeUpload{item: s.Shape.NewItem(u.post, u.counts, rand.Reader)}
 	u.inside = in
-	if malicious {
+	d.Factor(new(record.Pad(u.post)))
+	if k.aim != nil {
+		k.aim(u, s)
+	} else if malicious {
 		k.malform(u, s, k.round(round).uploads)
+	}
+	selectors, masked := claim.Split(d.Declaration.Factors)
+	if u.counts && u.post == (record.Post{}) {
+		masked[record.MaxText]++ // rubbish here too
+	}
+	if in.falseFactors {
+		part := oneOf(k.testCluster, selectors, masked[sheet.TextSize:])
+		copy(part, k.flipBit(part))
 	}
 	d.Claim(in.item)
 	d.Encrypt(in.item)
@@ -107,6 +150,7 @@ func (k wholeTables) forge(u *upload, round uint64, terms record.Terms, maliciou
 		d.Declaration.Claim[i] = field.Add(d.Declaration.Claim[i], k.element())
 	} else if u.broken {
 		d.Roots[k.IntN(len(d.Roots))][0]++ // no longer the key of the ciphertext
+		in.falseFactors = true
 		d.DeriveSeeds()
 		u.deal(d.Draft)
 	}
@@ -117,6 +161,7 @@ func (k wholeTables) forge(u *upload, round uint64, terms record.Terms, maliciou
 
 func (k wholeTables) malform(u *upload, s whole.Scheme, earlier []*upload) {
 	in, excess := inside(u), make(field.Vector, s.Shape.Len())
+	in.falseFactors = k.chance(0.15)
 	// It cancels a colluder's excess if there is one, more often than not.
 	if i := slices.IndexFunc(earlier, func(e *upload) bool { return inside(e).excess != nil }); i >= 0 && k.chance(0.6) {
 		excess.Sub(inside(earlier[i]).excess)
@@ -144,15 +189,30 @@ func (k wholeTables) malform(u *upload, s whole.Scheme, earlier []*upload) {
 }
 
 func (k wholeTables) expect(r ledger.View, buckets [][]*upload) *expectation {
-	e, sum := &expectation{sizes: map[int]int{}}, &wholeSum{scheme: whole.For(k.fed.ID(), r.Number, r.Terms)}
+	factors := k.factors.expectAudit(r, slices.Concat(buckets...), hasFalseFactors)
+	if factors.verdict.Outcome != record.Published {
+		return factors
+	}
+	e, sum := &expectation{sizes: factors.sizes}, &wholeSum{scheme: k.scheme(r.Number, r.Terms)}
 	k.sums[r.Number] = sum
 	shape, v := sum.scheme.Shape, &e.verdict
 	for _, bucket := range buckets {
+		if len(bucket) == 0 {
+			continue
+		}
 		e.sizes[int(tally.Coin)] = field.ElementSize * whole.CoinElements
 		e.sizes[int(tally.Claims)] += field.ElementSize * len(bucket) * audit.BlindedElements
 		search(e, shape, tally.Buckets, bucket)
 	}
+	opensTags := !slices.ContainsFunc(e.participants, hasFalseFactors)
+	e.participants = slices.DeleteFunc(e.participants, hasFalseFactors)
+	v.Convicted = slices.Compact(slices.Sorted(slices.Values(append(v.Convicted, factors.verdict.Convicted...))))
 	if v.Outcome, v.Participants = record.TooFew, len(e.participants); v.Participants < k.fed.MinCrowd {
+		return e
+	}
+	if v.Outcome = record.Published; !opensTags {
+		k.logf("rescued without tags: round %d", r.Number)
+		k.factors.expectReveals(r.Number, e)
 		return e
 	}
 
@@ -170,14 +230,12 @@ func (k wholeTables) expect(r ledger.View, buckets [][]*upload) *expectation {
 		}
 	}
 	plan := shape.Peel(shape.TagElements(sum.plain), v.Participants)
-	if v.Outcome, v.Unrecovered = record.Overfull, plan.Unrecovered; v.Unrecovered > 0 && v.Count > shape.Limit {
+	if plan.Unrecovered > 0 {
+		k.logf("rescued after its tags: round %d", r.Number)
+		k.factors.expectReveals(r.Number, e)
 		return e
 	}
-	if v.Unrecovered > 0 {
-		k.logf("unrecovered: %d in round %d", v.Unrecovered, r.Number)
-	}
-	e.counted, e.unrecovered = v.Count, v.Unrecovered
-	v.Outcome, e.sizes[int(tally.Texts)] = record.Published, field.ElementSize*(v.Count-v.Unrecovered)*table.TextElements
+	e.counted, e.sizes[int(tally.Texts)] = v.Count, field.ElementSize*v.Count*table.TextElements
 	e.posts = table.Posts(plan.Solve(sum.plain))
 	return e
 }
@@ -205,6 +263,10 @@ func search(e *expectation, shape table.Shape, step tally.Step, group []*upload)
 }
 
 func (k wholeTables) checkShare(r *serverRun, round uint64, at int, mine []byte) {
+	if at >= factorsFrom {
+		k.factors.checkShare(r, round, at-factorsFrom, mine)
+		return
+	}
 	t, sum, step := k.round(round), k.sums[round], tally.Step(at)
 	if opened := sum.opened[step]; opened != nil {
 		k.require(opened.Agrees(r.number, elements(mine)), "invariant 1: server %d's share of the %v of round %d is not of the same values as the others'", r.number, step, round)
@@ -258,11 +320,15 @@ func interpolate(sent *shares) *share.Opened {
 
 func (k wholeTables) checkReceipts(r *serverRun, round uint64, bucket uint32) {
 	saved := slices.ContainsFunc(r.disk.files[fileName{round, "sums"}], func(b []byte) bool { return binary.BigEndian.Uint32(b[len(b)-4:]) == bucket })
-	k.require(saved, "holding: server %d gives receipts for a bucket of round %d before its sum is on disk", r.number, round)
+	hasClient := slices.ContainsFunc(k.rounds[round].Buckets[bucket], func(m submission.Ref) bool { return !isContributor(m.Client) })
+	k.require(saved || !hasClient, "holding: server %d gives receipts for a bucket of round %d before its sum is on disk", r.number, round)
 }
 
-func (wholeTables) addQuadratic(b []byte, server, zero, other int) []byte {
-	x, v := field.Element(server), elements(b)
+func (k wholeTables) addQuadratic(m *wire.Share, server, zero, other int) []byte {
+	if int(m.Step) >= factorsFrom {
+		return k.factors.addQuadratic(m, server, zero, other)
+	}
+	x, v := field.Element(server), elements(m.Bytes)
 	shift := field.Mul(field.Sub(x, field.Element(zero)), field.Sub(x, field.Element(other)))
 	for i := range v {
 		v[i] = field.Add(v[i], shift)
@@ -270,12 +336,20 @@ func (wholeTables) addQuadratic(b []byte, server, zero, other int) []byte {
 	return v.Bytes()
 }
 
-func (wholeTables) attackShare(_ *serverRun, _ *server, _ uint64, m wire.Message) wire.Message {
-	return m
+func (k wholeTables) attackShare(r *serverRun, to *server, round uint64, m wire.Message) wire.Message {
+	return k.factors.attackShare(r, to, round, m)
 }
-func (k wholeTables) checkProduct(r *serverRun, _ uint64, _ *wire.Product) string {
-	k.require(false, "invariant 1: server %d sends a product share of a whole table", r.number)
+
+func (k wholeTables) checkProduct(r *serverRun, round uint64, p *wire.Product) string {
+	k.require(k.isRescued(round), "invariant 1: server %d sends a product share of a table that decodes", r.number)
+	if name := k.factors.checkProduct(r, round, p); name != "" {
+		return "factors " + name
+	}
 	return ""
 }
 
-func (wholeTables) allowsStatement(*serverRun, ledger.Statement) bool { return true }
+func (k wholeTables) isRescued(round uint64) bool { return k.factors.reveals[round] != nil }
+
+func (k wholeTables) allowsStatement(r *serverRun, e ledger.Statement) bool {
+	return k.factors.allowsStatement(r, e)
+}

@@ -23,7 +23,7 @@ const (
 	// SaltSize is the length of a header's salt.
 	SaltSize = 16
 	// MaxClaim is more than any table's claim.
-	MaxClaim = 1 << 10
+	MaxClaim = 1280
 )
 
 // A Header is a client's claim for one round, with all that the claim is bound to. It is public

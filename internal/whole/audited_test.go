@@ -14,7 +14,7 @@ import (
 
 // witness has peers say that their ledgers have the same fact as the server's.
 func (s *testServer) witness(fact ledger.Fact, peers ...int) {
-	hash, _ := underLock(s.older, func() ledger.View { return s.older.r.View }).HashFact(fact, ledger.Basis{})
+	hash, _ := underLock(s.older, func() ledger.View { return s.older.r.View }).HashFact(fact, ledger.Basis{Shape: s.older.Layout().Shape})
 	for _, peer := range peers {
 		s.Feeds[peer] <- &wire.Witness{Fact: uint32(fact), Hash: hash}
 	}

@@ -40,11 +40,16 @@ type admission struct {
 // Prepare adds up a bucket. Only the fragment sum is saved: the rest comes from the
 // claims and roots, which are on disk already.
 func (w *wholeTable) Prepare(admitted *round.Bucket, held []submission.Held) bool {
+	w.factors.Prepare(admitted, held) // first, since a rescue must not depend on fragments
+	held = slices.DeleteFunc(slices.Clone(held), func(h submission.Held) bool { return isContributor(h.Header.Client) })
+	if len(held) == 0 {
+		return true
+	}
 	if w.r.Await(w.r.Alive, func() bool { return w.savedSums != nil }) != nil {
 		return false
 	}
 	b, batches := &bucket{Bucket: admitted, held: held, sum: w.savedSums[admitted.Index]}, w.r.Batches
-	w.r.Unlocked(func() { b.claims = claimsOf(admitted.Refs, held, batches) })
+	w.r.Unlocked(func() { b.claims = claimsOf(withoutContributions(admitted.Refs), held, batches) })
 	for _, c := range b.claims {
 		w.admitted[c.Client] = admission{c, b}
 	}
@@ -66,6 +71,16 @@ func (w *wholeTable) Prepare(admitted *round.Bucket, held []submission.Held) boo
 	}
 	record := binary.BigEndian.AppendUint32(slices.Clip(b.sum.Bytes()), uint32(b.Index))
 	return w.r.Save(w.r.Alive, sumsFile, record) == nil
+}
+
+// isContributor reports whether a claim is a server's contribution. That has no body, and only the factors use it.
+func isContributor(client uint32) bool {
+	_, is := submission.ContributorOf(client)
+	return is
+}
+
+func withoutContributions(refs []submission.Ref) []submission.Ref {
+	return slices.DeleteFunc(slices.Clone(refs), func(ref submission.Ref) bool { return isContributor(ref.Client) })
 }
 
 // claimsOf returns a bucket's claims. The ledger keeps the batch of each.

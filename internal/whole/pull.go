@@ -46,7 +46,7 @@ func (s *source) delay(now time.Time) time.Duration {
 	return now.Sub(s.queue[0].since)
 }
 
-// Judge passes each claim whose fragment the server has, or gets from the entry.
+// Judge passes each contribution at once, and each claim whose fragment the server has, or gets from the entry.
 func (w *wholeTable) Judge(ctx context.Context, entry int, headers []submission.Header, pass func(i int)) {
 	claims := make([]*claim, len(headers))
 	w.r.Unlocked(func() {
@@ -54,11 +54,21 @@ func (w *wholeTable) Judge(ctx context.Context, entry int, headers []submission.
 			claims[i] = newClaim(&headers[i], entry)
 		}
 	})
+	var places []int
+	for i, c := range claims {
+		if isContributor(c.Client) {
+			pass(i)
+		} else {
+			claims[len(places)] = c
+			places = append(places, i)
+		}
+	}
+	claims = claims[:len(places)]
 	w.want(claims)
 	for i, c := range claims {
 		w.r.Until(ctx, &w.sources[entry-1].changed, func() bool { return !w.awaits(c) || !w.r.Wants(c.Client) })
 		if w.has(c) {
-			pass(i)
+			pass(places[i])
 		}
 	}
 }

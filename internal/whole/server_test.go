@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/batch"
+	"github.com/lanternwall/lanternwall/internal/factored"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/roundtest"
@@ -76,7 +77,7 @@ type testRequest struct {
 func withServer(t *testing.T, test func(*testServer), setUps ...func(*testServer)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &testServer{
-			Host: roundtest.NewHost(t, testFed), Kind: New(0), next: roundtest.Round, opened: make(chan *wholeTable, 8),
+			Host: roundtest.NewHost(t, testFed), Kind: New(factored.Standard, 0), next: roundtest.Round, opened: make(chan *wholeTable, 8),
 			batches: map[[32]byte]*wire.Batch{}, claims: map[wire.ClaimID]testSubmission{},
 			cut:  func(_ int, p testSubmission) ([]byte, error) { return p.fragment(self), nil },
 			lend: func(peer int, p testSubmission) []byte { return p.fragment(peer) },
@@ -153,7 +154,7 @@ func (s *testServer) post(entry int, parts ...testSubmission) *batch.Batch {
 		subs = append(subs, p.Seal(s.older.r.Terms.SealingKeys))
 		s.Do(func() { s.claims[p.id()] = p })
 	}
-	format := batch.Format{Federation: s.Fed.ID(), Round: parts[0].Header.Round, Life: parts[0].Dealing.Life, Claim: upload.DeclarationSize}
+	format := batch.Format{Federation: s.Fed.ID(), Round: parts[0].Header.Round, Life: parts[0].Dealing.Life, Claim: len(parts[0].Header.Claim)}
 	b := format.Pack(entry, subs)
 	s.Do(func() {
 		s.batches[b.Hash] = &wire.Batch{Hash: b.Hash, Body: b.Body, Packets: batch.PacketsFor(subs, self)}

@@ -10,15 +10,21 @@
 // A whole table is 276 KB, and a round's worth can fill the links between servers. The entry keeps it
 // (entry.go), and each server pulls a fragment (pull.go) or rebuilds that from its peers' (repair.go).
 // The rules for full links are in links.go and uplink.go.
+//
+// Every claim ends in the factors of the same post. A round whose table cannot be decoded is read from
+// those, by package factored (docs/whole-tables.md, "Rescue").
 package whole
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/factored"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
@@ -28,6 +34,7 @@ import (
 
 // kind is what one server's rounds share.
 type kind struct {
+	rescue         factored.Kind
 	uplink         *uplink
 	repairSlots    task.Semaphore
 	repairs        int                  // how many have begun
@@ -36,16 +43,17 @@ type kind struct {
 
 // New returns one server's whole tables. If uplinkMbit is set, the server sends no
 // more megabits a second of fragments than that.
-func New(uplinkMbit int) round.Kind {
-	return &kind{uplink: newUplink(uplinkMbit), repairSlots: task.Semaphore{Free: maxRepairs}}
+func New(rescue factored.Kind, uplinkMbit int) round.Kind {
+	return &kind{rescue: rescue, uplink: newUplink(uplinkMbit), repairSlots: task.Semaphore{Free: maxRepairs}}
 }
 
 // A wholeTable is one round's table at one server: a [round.Table] and its [round.Bodies]. The lock
 // guards its fields.
 type wholeTable struct {
 	*kind
-	r      *round.Round
-	scheme upload.Scheme
+	r       *round.Round
+	scheme  upload.Scheme
+	factors *factored.Table // its steps follow this table's
 
 	// As an entry.
 	invited   map[uint32]int  // by client: how often it was asked for its body
@@ -69,6 +77,7 @@ type wholeTable struct {
 	auditResult []byte // see [wholeTable.submitAudit]
 	auditHash   [32]byte
 	sum         *tally.Sum // from this server's audit, and then the one that the verdict names
+	rescued     bool       // the verdict names the factors' coin instead
 }
 
 func (k *kind) NewTable(r *round.Round) round.Table {
@@ -77,6 +86,7 @@ func (k *kind) NewTable(r *round.Round) round.Table {
 		invited: map[uint32]int{}, bodies: map[uint32]body{}, fragments: map[uint32]heldFragment{},
 		pulls: map[item]*pull{}, admitted: map[uint32]admission{}, buckets: map[int]*bucket{},
 	}
+	w.scheme.Sheet, w.factors = k.rescue.Shape, k.rescue.TableFrom(r, int(tally.Steps))
 	w.maxBodies = maxBodyBytes / field.ElementSize / w.scheme.Shape.Len()
 	r.Spawn(w.loadSums)
 	r.Spawn(w.watch)
@@ -96,11 +106,11 @@ func (w *wholeTable) watch() {
 }
 
 func (w *wholeTable) Layout() round.Layout {
-	shape := w.scheme.Shape
-	l := round.Layout{Sum: 2 * field.ElementSize * shape.Len(), Reveals: func(int) int { return 0 }, Bodies: w}
+	shape, factors := w.scheme.Shape, w.factors.Layout()
+	l := round.Layout{Sum: 2 * field.ElementSize * shape.Len(), Reveals: factors.Reveals, Shape: factors.Shape, Bodies: w}
 	l.Share = func(step, clients int) int {
 		if step >= int(tally.Steps) {
-			return 0
+			return factors.Share(step-int(tally.Steps), clients)
 		}
 		return field.ElementSize * tally.MaxShare(shape, clients)
 	}
@@ -108,14 +118,20 @@ func (w *wholeTable) Layout() round.Layout {
 	for step := range tally.Steps {
 		l.Steps = append(l.Steps, step.String())
 	}
+	for _, name := range factors.Steps {
+		l.Steps = append(l.Steps, "factors_"+name)
+	}
 	return l
 }
 
 // tallyRound returns the closed round as package tally sees it. Package tally runs without the lock.
 func (w *wholeTable) tallyRound() *tally.Round {
-	store := tallyStore{w}
+	store, buckets := tallyStore{w}, make([][]submission.Ref, len(w.r.Buckets))
+	for b, refs := range w.r.Buckets {
+		buckets[b] = withoutContributions(refs)
+	}
 	return &tally.Round{
-		Scheme: w.scheme, Server: w.r.Self, MinCrowd: w.r.Federation.MinCrowd, Buckets: w.r.Buckets,
+		Scheme: w.scheme, Server: w.r.Self, MinCrowd: w.r.Federation.MinCrowd, Buckets: buckets,
 		Store: store, Peers: store,
 	}
 }
@@ -123,9 +139,7 @@ func (w *wholeTable) tallyRound() *tally.Round {
 // Audit needs the fragments, which a restart loses, only until five servers have the audit's result
 // on disk. A server that has not got that far by then fetches the result.
 func (w *wholeTable) Audit(ctx context.Context) (v record.Verdict, encoded []byte, err error) {
-	closed := w.tallyRound()
-	var result *tally.Result
-	w.r.Unlocked(func() { result, v, err = closed.Audit(w.r.Unaudited) })
+	result, v, err := w.auditBoth(w.r.Unaudited)
 	switch {
 	case result != nil:
 		err = w.submitAudit(result.Bytes())
@@ -140,6 +154,7 @@ func (w *wholeTable) Audit(ctx context.Context) (v record.Verdict, encoded []byt
 		return v, nil, err
 	}
 	var sum *tally.Sum
+	closed := w.tallyRound()
 	w.r.Unlocked(func() {
 		if result, err = tally.ParseResult(w.scheme, agreed); err == nil {
 			v, sum, err = closed.Tags(ctx, result)
@@ -148,11 +163,24 @@ func (w *wholeTable) Audit(ctx context.Context) (v record.Verdict, encoded []byt
 			encoded = sum.Bytes()
 		}
 	})
-	w.sum = sum
+	if w.sum = sum; sum == nil && err == nil { // a rescue
+		v.Sum, encoded = w.factors.HashSum(result.Coin[:]), slices.Clone(result.Coin[:])
+	}
 	return v, encoded, err
 }
 
-func (w *wholeTable) Serve(_ context.Context, to int, request wire.Message, conn round.Replier) error {
+// auditBoth returns the result of both audits, or else a verdict to abort. The factors go first, since they need no fragments.
+func (w *wholeTable) auditBoth(ctx context.Context) (result *tally.Result, v record.Verdict, err error) {
+	v, coin, err := w.factors.AuditOnly(ctx)
+	if coin == nil {
+		return nil, v, err
+	}
+	closed, factors := w.tallyRound(), tally.Factors{Coin: [32]byte(coin), Convicted: v.Convicted}
+	w.r.Unlocked(func() { result, v, err = closed.Audit(ctx, factors) })
+	return result, v, err
+}
+
+func (w *wholeTable) Serve(ctx context.Context, to int, request wire.Message, conn round.Replier) error {
 	switch m := request.(type) {
 	case *wire.WantFragments:
 		return w.serveFragments(to, m, conn)
@@ -161,7 +189,7 @@ func (w *wholeTable) Serve(_ context.Context, to int, request wire.Message, conn
 	case *wire.WantAudit:
 		return w.serveAudit(conn)
 	}
-	return nil
+	return w.factors.Serve(ctx, to, request, conn)
 }
 
 // Forget also gives the fragments' memory to the next round.
@@ -169,6 +197,7 @@ func (w *wholeTable) Forget() {
 	for _, f := range w.fragments {
 		wire.Recycle(f.bytes)
 	}
+	w.factors.Forget()
 	clear(w.fragments)
 	clear(w.bodies)
 	clear(w.admitted)
@@ -179,6 +208,10 @@ func (w *wholeTable) Forget() {
 }
 
 func (w *wholeTable) Adopt(v record.Verdict, encoded []byte) (matches bool) {
+	if w.factors.Adopt(v, encoded) {
+		w.rescued = true
+		return true
+	}
 	var sum *tally.Sum
 	own := w.sum
 	w.r.Unlocked(func() {
@@ -195,6 +228,9 @@ func (w *wholeTable) Adopt(v record.Verdict, encoded []byte) (matches bool) {
 }
 
 func (w *wholeTable) Texts(ctx context.Context, result *record.Record) (err error) {
+	if w.rescued {
+		return w.factors.Texts(ctx, result)
+	}
 	closed, sum := w.tallyRound(), w.sum
 	w.r.Unlocked(func() { result.Posts, err = closed.Texts(ctx, result.Verdict, sum) })
 	return err

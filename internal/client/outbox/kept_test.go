@@ -47,17 +47,16 @@ func TestOnlyAPostThatAFactoredRoundMayHaveLeakedIsKept(t *testing.T) {
 	for name, c := range map[string]struct {
 		outcome       record.Outcome
 		unrecovered   int
-		listed, whole bool
+		listed        bool
 		earlier, want Reason
 	}{
-		"unrecovered":          {record.Published, 1, false, false, 0, Unrecovered},
-		"and long overdue":     {record.Published, 1, false, false, Missed, Unrecovered},
-		"and from a copy":      {record.Published, 1, false, false, Copied, Copied},
-		"published":            {record.Published, 1, true, false, 0, 0},
-		"not admitted":         {record.Published, 0, false, false, 0, 0},
-		"a jammed table":       {record.Published, 1, false, true, 0, 0},
-		"an overfull table":    {record.Overfull, 1, false, false, 0, 0},
-		"voided, and no count": {record.Voided, 0, false, false, 0, Voided},
+		"unrecovered":          {record.Published, 1, false, 0, Unrecovered},
+		"and long overdue":     {record.Published, 1, false, Missed, Unrecovered},
+		"and from a copy":      {record.Published, 1, false, Copied, Copied},
+		"published":            {record.Published, 1, true, 0, 0},
+		"not admitted":         {record.Published, 0, false, 0, 0},
+		"an overfull table":    {record.Overfull, 1, false, 0, 0},
+		"voided, and no count": {record.Voided, 0, false, 0, Voided},
 	} {
 		var box Outbox
 		box.Add(1, "x", unguarded, written)
@@ -68,7 +67,6 @@ func TestOnlyAPostThatAFactoredRoundMayHaveLeakedIsKept(t *testing.T) {
 			r.Posts = []record.Post{p.Post()}
 		}
 		evidence := byDigests(r)
-		evidence.WholeTables = c.whole
 		if _, out, kept := box.Settle(r, evidence); out != c.listed || kept != c.want {
 			t.Errorf("%s: published is %v, and it is kept for %d", name, out, kept)
 		}

@@ -172,9 +172,7 @@ func milliseconds(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }
 // A NextRound is a round in which the client is about to take part.
 type NextRound struct {
 	Round       uint64 // not before [Outbox.Unused]
-	Chance      uint32 // from that round's own terms
 	CutOff, Now time.Time
-	Random      uint16 // fresh and random; the post goes if Random < Chance
 	Nonces      Nonces
 	InGrace     bool // the posts that [Outbox.MarkFound] has marked stay out
 
@@ -193,7 +191,7 @@ func (o *Outbox) Take(t NextRound) (taken Post) {
 	o.arrive(t)
 	o.unused = t.Round + 1
 	cutOff, now := milliseconds(t.CutOff), milliseconds(t.Now)
-	searching := lessOrEqual(uint64(t.Random)+1, uint64(t.Chance))
+	searching := 1
 	inGrace := 0
 	if t.InGrace {
 		inGrace = 1
@@ -217,10 +215,9 @@ func (o *Outbox) Take(t NextRound) (taken Post) {
 
 // Evidence shows what became of a post that was sent in a round.
 type Evidence struct {
-	Federation  [32]byte
-	WholeTables bool           // an unrecovered post then goes again by itself
-	Included    bool           // a receipt and the record show that the submission was published,
-	Digests     record.Digests // or else these are all the round's digests
+	Federation [32]byte
+	Included   bool           // a receipt and the record show that the submission was published,
+	Digests    record.Digests // or else these are all the round's digests
 }
 
 // Settle applies a verified record. It returns the ID of the post that was sent
@@ -247,7 +244,7 @@ func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool
 		sent.kept |= Voided
 	}
 	// A receipt makes no difference: the entry may have kept it back.
-	if r.Outcome == record.Published && r.Unrecovered > 0 && !e.WholeTables {
+	if r.Outcome == record.Published && r.Unrecovered > 0 {
 		sent.kept |= Unrecovered & Reason(listed-1)
 	}
 	var gone [Slots]int

@@ -20,7 +20,7 @@ var (
 
 // anyRound is a round in which any waiting post may go.
 func anyRound(round, nonce uint64) NextRound {
-	return NextRound{Round: round, Chance: record.Certain, CutOff: later, Now: later, Nonces: nonces(nonce)}
+	return NextRound{Round: round, CutOff: later, Now: later, Nonces: nonces(nonce)}
 }
 
 func nonces(secret uint64) Nonces { return Nonces{[32]byte{byte(secret)}, record.MaxNonce} }
@@ -40,13 +40,13 @@ func TestExactlyOnce(t *testing.T) {
 		published, queued := map[string]int{}, map[string]bool{}
 
 		// play takes the client through the next round.
-		play := func(chance uint32, outcome record.Outcome, admitted, prompt bool) {
+		play := func(cutOff time.Time, outcome record.Outcome, admitted, prompt bool) {
 			r := record.Record{Number: uint64(len(records)), Verdict: record.Verdict{Outcome: outcome}}
 			for ; want+2 <= r.Number || prompt && want < r.Number; want++ {
 				box.Settle(&records[want], byDigests(&records[want]))
 				box.SettleCopy(&records[want], byDigests(&records[want]), nonces(0))
 			}
-			p := box.Take(NextRound{Round: r.Number, Chance: chance, CutOff: later, Now: later, Random: 1 << 15, Nonces: nonces(0)})
+			p := box.Take(NextRound{Round: r.Number, CutOff: cutOff, Now: later, Nonces: nonces(0)})
 			snapshot = box.Snapshot()
 			for _, p := range box.Posts() {
 				queued[p.Post().Text] = true
@@ -61,7 +61,7 @@ func TestExactlyOnce(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"post": func(*rapid.T) { id++; box.Add(id, fmt.Sprint("post ", id), unguarded, written) },
 			"round": func(t *rapid.T) {
-				play(rapid.Uint32Range(0, record.Certain).Draw(t, "chance"),
+				play(rapid.SampledFrom([]time.Time{written, later}).Draw(t, "cut-off"),
 					rapid.SampledFrom([]record.Outcome{record.Published, record.Overfull, record.GaveUp}).Draw(t, "outcome"),
 					rapid.Bool().Draw(t, "admitted"), rapid.Bool().Draw(t, "prompt"))
 			},
@@ -75,7 +75,7 @@ func TestExactlyOnce(t *testing.T) {
 			},
 		})
 		for range Slots + 3 {
-			play(record.Certain, record.Published, true, true)
+			play(later, record.Published, true, true)
 		}
 		for text := range queued {
 			if published[text] != 1 {
@@ -83,25 +83,6 @@ func TestExactlyOnce(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestChanceIsExact(t *testing.T) {
-	for _, chance := range []uint32{0, 1, 1000, record.Certain} {
-		t.Run(fmt.Sprint(chance), func(t *testing.T) {
-			t.Parallel()
-			var sent uint32
-			for draw := range record.Certain {
-				var box Outbox
-				box.Add(1, "x", unguarded, written)
-				if box.Take(NextRound{Round: 2, Chance: chance, CutOff: later, Now: later, Random: uint16(draw)}).ID != 0 {
-					sent++
-				}
-			}
-			if sent != chance {
-				t.Errorf("at a chance of %d, %d draws send", chance, sent)
-			}
-		})
-	}
 }
 
 func FuzzParse(f *testing.F) {
@@ -124,7 +105,6 @@ func FuzzParse(f *testing.F) {
 func TestTrapRetryDoesNotShowWhoHadTheRecord(t *testing.T) {
 	for _, verdict := range []record.Verdict{
 		{Outcome: record.Published},
-		{Outcome: record.Published, Count: 4, Unrecovered: 4},
 		{Outcome: record.GaveUp},
 		{Outcome: record.TooFew},
 		{Outcome: record.Overfull},
@@ -135,7 +115,6 @@ func TestTrapRetryDoesNotShowWhoHadTheRecord(t *testing.T) {
 			box.Take(anyRound(5, 0))
 			lost := &record.Record{Number: 5, Verdict: verdict}
 			evidence := byDigests(lost)
-			evidence.WholeTables = verdict.Unrecovered > 0 // with factored tables that post is kept
 			if prompt {
 				box.Settle(lost, evidence)
 			}

@@ -90,7 +90,7 @@ func (l *life) catchUp() {
 // take makes a header, and judges the post that it holds.
 func (l *life) take(box *Outbox) Post {
 	round, cutOff := l.round(), l.now.Add(time.Millisecond)
-	p := box.Take(NextRound{Round: round, Chance: record.Certain, CutOff: cutOff, Now: cutOff, Nonces: nonces(0)})
+	p := box.Take(NextRound{Round: round, CutOff: cutOff, Now: cutOff, Nonces: nonces(0)})
 	f := l.posts[p.ID]
 	if f == nil {
 		return p

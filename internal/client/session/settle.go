@@ -70,7 +70,7 @@ func (s *settler) whyMissing(r *record.Record) string {
 	case r.Outcome != record.Published:
 		return r.Outcome.Reason()
 	case r.Unrecovered > 0 && (up == nil || up.hasReceipt):
-		return "other posts jammed its cells in the table"
+		return "the round could not be read in full"
 	}
 	return "it did not reach five servers before the round closed"
 }

@@ -46,8 +46,6 @@ type Terminal struct {
 	Home string
 	In   io.Reader
 	Out  io.Writer
-
-	AcceptsJamming bool // the operator has said yes to [operator.JammingQuestion]
 }
 
 // Open holds a ceremony on the server's port for clients, and takes part in it. The

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -62,16 +63,10 @@ func (p *participant) run(ctx context.Context, call callFunc) error {
 		case <-time.After(pollInterval):
 		case word := <-answer:
 			switch {
-			case word == "yes" && p.mustAskOfJamming():
-				p.AcceptsJamming = true
-				p.ask(answer)
 			case word == "yes":
 				r.Confirmed = p.fed.Fingerprint()
 			case word == "no":
 				call(ctx, request{Abort: true})
-				if p.mustAskOfJamming() {
-					return errors.New("you did not accept whole tables. " + nothingChanged + ": agree on the rules, and open a new ceremony")
-				}
 				return errors.New("you did not confirm. " + nothingChanged + ": find out what differed, and then have another operator open a new ceremony")
 			default:
 				return errors.New("there is no keyboard to confirm from. " + nothingChanged + ": run this in a terminal, or with `docker run -it`")
@@ -116,21 +111,23 @@ func (p *participant) showFederation(file string) error {
 	return nil
 }
 
-// mustAskOfJamming reports whether the next answer is to [operator.JammingQuestion].
-func (p *participant) mustAskOfJamming() bool {
-	return p.fed.Tables == federation.Whole && !p.AcceptsJamming
+// ask puts the question, and sends its answer when that comes.
+func (p *participant) ask(answer chan<- string) {
+	n, _ := p.fed.Number(p.key)
+	fmt.Fprintf(p.Out, "\nYou are server %d. On a call on which you know all six voices, read out the rules, the names and the whole fingerprint.\n"+
+		"Has each of the six said that their screen shows the same? Type yes or no.\n", n)
+	go func() { answer <- readYesOrNo(p.input, p.Out) }()
 }
 
-// ask puts the next question, and sends its answer when that comes.
-func (p *participant) ask(answer chan<- string) {
-	if p.mustAskOfJamming() {
-		fmt.Fprintf(p.Out, "\n%s\n", operator.JammingQuestion)
-	} else {
-		n, _ := p.fed.Number(p.key)
-		fmt.Fprintf(p.Out, "\nYou are server %d. On a call on which you know all six voices, read out the rules, the names and the whole fingerprint.\n"+
-			"Has each of the six said that their screen shows the same? Type yes or no.\n", n)
+// readYesOrNo returns yes or no, or nothing if the input has ended.
+func readYesOrNo(in *bufio.Scanner, out io.Writer) string {
+	for in.Scan() {
+		if word := strings.ToLower(strings.TrimSpace(in.Text())); word == "yes" || word == "no" {
+			return word
+		}
+		fmt.Fprintln(out, "Type yes or no.")
 	}
-	go func() { answer <- operator.ReadYesOrNo(p.input, p.Out) }()
+	return ""
 }
 
 // printProgress writes what is new in v. It prints at most two lines for each participant, so that

@@ -53,9 +53,6 @@ func Open(dir string, dailyLimit int, logger *slog.Logger) (d *Door, err error) 
 		d.claim.Release()
 		return nil, err
 	}
-	if d.Federation.Tables == federation.Whole {
-		logger.Warn("about a hundred fake members can jam this federation's whole tables, and a door admits anyone: agree on it with the operators")
-	}
 	return d, nil
 }
 

@@ -350,14 +350,6 @@ func TestAFolderThatCannotWorkIsRefused(t *testing.T) {
 	}
 }
 
-func TestADoorToWholeTablesWarnsOfJamming(t *testing.T) {
-	f := &fixture{t: t, fed: federationtest.New(federationtest.Options{Tables: federation.Whole}), dir: t.TempDir(), limit: 1}
-	must.Get(0, Prepare(f.dir, f.fed.Federation, f.fed.Newsrooms[0]))
-	f.open()
-	f.Close()
-	f.loggedOnce("can jam")
-}
-
 func TestTheBadgeLoadsNothingAndNamesNoArticle(t *testing.T) {
 	badge := Badge(`https://join.example.org/"><img src=x>`)
 	if strings.Count(badge, "<") != 2 || strings.Contains(badge, "url(") || !strings.Contains(badge, `rel="noreferrer"`) {

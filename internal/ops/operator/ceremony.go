@@ -317,8 +317,8 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 	}
 	fmt.Fprintf(w, "A member that is away for %v expires, and rejoins by itself.\n", f.MaxAbsence())
 	if f.Tables == federation.Whole {
-		fmt.Fprintf(w, "Tables are whole, and made for %d posts: %d when it is quiet, and at most %d. Members can jam them.\n",
-			f.Capacity, f.QuietCapacity, f.Ceiling)
+		fmt.Fprintf(w, "Tables are whole, and made for %d posts: %d when it is quiet. A round with more is read from its factors.\n",
+			f.Capacity, f.QuietCapacity)
 	} else {
 		fmt.Fprintf(w, "Tables are factored, and take a post from every member. The file's capacity, %d, has no effect.\n", f.Capacity)
 	}

@@ -35,7 +35,7 @@ func keeping(t *testing.T, texts ...string) (dir, address string) {
 	for i, text := range texts {
 		round := uint64(i + 2)
 		check(t, state.Outbox.Add(round, text, client.Unguarded, time.Unix(1, 0)))
-		state.Outbox.Take(outbox.NextRound{Round: round, Chance: record.Certain, CutOff: time.Now(), Now: time.Now()})
+		state.Outbox.Take(outbox.NextRound{Round: round, CutOff: time.Now(), Now: time.Now()})
 		state.Outbox.Settle(&record.Record{Number: round, Verdict: record.Verdict{Outcome: record.Voided}}, outbox.Evidence{})
 	}
 	check(t, os.WriteFile(filepath.Join(dir, folder.OutboxFile), id.SealState(&state), 0o600))

@@ -30,7 +30,7 @@ func (s Shape) Peel(tagElements field.Vector, participants int) *Plan {
 	}
 	plan := &Plan{Count: count, Unrecovered: count, shape: s}
 	if !ok || count > len(cells) {
-		// With more texts than equations the round is overfull whatever else is
+		// With more texts than equations the table cannot be decoded whatever else is
 		// true. Stopping here bounds the work that a crowd of spammers can cause.
 		return plan
 	}

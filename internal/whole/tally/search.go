@@ -24,7 +24,7 @@ type auditor struct {
 
 // convict returns a span of one for each client whose table is malformed.
 func (r *Round) convict(ctx context.Context) ([]Span, error) {
-	if len(r.Buckets) == 0 {
+	if r.admitted() == 0 {
 		return nil, nil
 	}
 	a, err := r.openClaims(ctx)
@@ -43,7 +43,9 @@ func (r *Round) openClaims(ctx context.Context) (*auditor, error) {
 	claims := make([][]audit.ClaimShare, len(r.Buckets))
 	starts := make([]int, len(r.Buckets)+1) // of each bucket's blinded elements
 	for b := range claims {
-		claims[b] = r.Store.ClaimShares(b)
+		if len(r.Buckets[b]) > 0 {
+			claims[b] = r.Store.ClaimShares(b)
+		}
 		audit.AddCoins(coin, claims[b])
 		starts[b+1] = starts[b] + len(claims[b])*audit.BlindedElements
 	}

@@ -36,6 +36,8 @@ type testCluster struct {
 	buckets  [][]*client
 	clients  uint32
 
+	falseFactors []uint32 // the clients that the other audit convicts
+
 	// Faulty servers run the real code, but send what lie returns (nil for
 	// nothing). Their shares always arrive first.
 	faulty []int
@@ -223,8 +225,8 @@ func (w *testCluster) auditWith(newStore func(server int) Store) *result {
 		res.rounds[i] = Round{w.scheme, i + 1, w.minCrowd, submissions, newStore(i + 1), link{res.network, i + 1}}
 	}
 	res.verdict = agree(res, func(r *Round) (record.Verdict, error) {
-		v, sum, err := r.verdict(w.tb.Context())
-		if (sum != nil) != (v.Outcome == record.Published) || sum != nil && sum.Hash() != v.Sum {
+		v, sum, err := r.verdict(w.tb.Context(), w.falseFactors...)
+		if sum != nil && (v.Outcome != record.Published || sum.Hash() != v.Sum) {
 			w.tb.Errorf("server %d: the sum does not go with the verdict %+v", r.Server, v)
 		}
 		if r.Server == 1 {
@@ -242,7 +244,7 @@ func (w *testCluster) auditWith(newStore func(server int) Store) *result {
 // restarts, and has only its seeds and the encoded sum.
 func (w *testCluster) run() *result {
 	res := w.audit()
-	if res.verdict.Outcome == record.Published {
+	if res.sum != nil {
 		res.posts = agree(res, func(r *Round) ([]record.Post, error) {
 			sum, err := ParseSum(w.scheme, res.sum.Bytes())
 			if err != nil {
@@ -325,8 +327,8 @@ func (res *result) expectSteps(want ...Step) {
 }
 
 // verdict runs one server as far as its verdict. The tags get only the encoded result of the audit.
-func (r *Round) verdict(ctx context.Context) (record.Verdict, *Sum, error) {
-	result, v, err := r.Audit(ctx)
+func (r *Round) verdict(ctx context.Context, falseFactors ...uint32) (record.Verdict, *Sum, error) {
+	result, v, err := r.Audit(ctx, Factors{Convicted: falseFactors})
 	if result == nil {
 		return v, nil, err
 	}
@@ -336,4 +338,12 @@ func (r *Round) verdict(ctx context.Context) (record.Verdict, *Sum, error) {
 	restarted := *r
 	restarted.Store = seedsOnly{r.Store}
 	return restarted.Tags(ctx, result)
+}
+
+// expectRescue checks that the verdict is to publish, and that the table has opened no text.
+func (res *result) expectRescue(count int) {
+	res.tb.Helper()
+	if v := res.verdict; v.Outcome != record.Published || v.Count != count || v.Unrecovered != 0 || res.sum != nil || res.opened[Texts] != nil {
+		res.tb.Errorf("no rescue of %d posts: verdict %+v", count, v)
+	}
 }

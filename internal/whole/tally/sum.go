@@ -17,17 +17,25 @@ const (
 	sumVersion = 1
 )
 
-// A Result is what an audit found: who is convicted, and the sum of the other clients' ciphertexts.
-// With the result and its seeds a server can compute its share of the tags. The result shows nothing
+// Factors is what the audit of a round's factors found.
+type Factors struct {
+	Coin      [32]byte
+	Convicted []uint32
+}
+
+// A Result is what both audits found: who is convicted, and the sum of the other clients' ciphertexts.
+// With the result and its seeds a server can compute its share of the tags, or of a rescue. The result shows nothing
 // of any post, and may be passed between servers.
 type Result struct {
-	convicted  []uint32 // ascending
-	ciphertext field.Vector
+	Coin       [32]byte     // of the factors' audit
+	convicted  []uint32     // ascending
+	ciphertext field.Vector // nil if no tags are to be opened
 }
 
 // Bytes returns the result's encoding.
 func (r *Result) Bytes() []byte {
-	b := slices.Clone(r.ciphertext.Bytes())
+	hasTags := byte(min(len(r.ciphertext), 1))
+	b := slices.Concat([]byte{hasTags}, r.Coin[:], r.ciphertext.Bytes())
 	for _, client := range r.convicted {
 		b = binary.BigEndian.AppendUint32(b, client)
 	}
@@ -35,17 +43,23 @@ func (r *Result) Bytes() []byte {
 }
 
 // ParseResult decodes an audit's result, whose hash the caller has compared with the ledger's.
-func ParseResult(scheme upload.Scheme, b []byte) (*Result, error) {
-	size := min(len(b), field.ElementSize*scheme.Shape.Len())
-	ciphertext, err := field.Parse(slices.Clone(b[:size]), scheme.Shape.Len())
-	if err != nil {
-		return nil, fmt.Errorf("reading an audit's result: %w", err)
+func ParseResult(scheme upload.Scheme, b []byte) (r *Result, err error) {
+	r = new(Result)
+	if len(b) <= len(r.Coin) || b[0] > 1 {
+		return nil, errors.New("an audit's result must begin with a flag and a coin")
 	}
-	if (len(b)-size)%4 != 0 {
+	hasTags := b[0] == 1
+	if b = b[1+copy(r.Coin[:], b[1:]):]; hasTags {
+		size := min(len(b), field.ElementSize*scheme.Shape.Len())
+		if r.ciphertext, err = field.Parse(slices.Clone(b[:size]), scheme.Shape.Len()); err != nil {
+			return nil, fmt.Errorf("reading an audit's result: %w", err)
+		}
+		b = b[size:]
+	}
+	if len(b)%4 != 0 {
 		return nil, errors.New("an audit's result ends in part of a client's number")
 	}
-	r := &Result{ciphertext: ciphertext}
-	for client := range slices.Chunk(b[size:], 4) {
+	for client := range slices.Chunk(b, 4) {
 		r.convicted = append(r.convicted, binary.BigEndian.Uint32(client))
 	}
 	return r, nil

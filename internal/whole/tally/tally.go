@@ -88,32 +88,41 @@ type Round struct {
 	Scheme   upload.Scheme
 	Server   int
 	MinCrowd int
-	Buckets  [][]submission.Ref // as the log admitted them
+	Buckets  [][]submission.Ref // as the log admitted them, but without contributions; some may be empty
 	Store    Store
 	Peers    Peers
 }
 
-// Audit convicts the clients whose tables are malformed, and opens the sum of the other clients'
-// ciphertexts. That says nothing of posts. If too few are left it returns no result, and the
+// Audit convicts the clients whose tables are malformed, beside those whose factors are. It opens the sum of
+// the other clients' ciphertexts, which says nothing of posts. If too few are left it returns no result, and the
 // verdict for which this server is to vote. Only Store, Peers and ctx cause errors.
-func (r *Round) Audit(ctx context.Context) (*Result, record.Verdict, error) {
+func (r *Round) Audit(ctx context.Context, factors Factors) (*Result, record.Verdict, error) {
 	convicted, err := r.convict(ctx)
 	if err != nil {
 		return nil, record.Verdict{}, err
 	}
-	v := record.Verdict{Outcome: record.TooFew, Participants: r.admitted() - len(convicted)}
+	all := slices.Clone(factors.Convicted)
 	for _, s := range convicted {
-		v.Convicted = append(v.Convicted, r.Buckets[s.Bucket][s.From].Client)
+		all = append(all, r.Buckets[s.Bucket][s.From].Client)
 	}
-	slices.Sort(v.Convicted)
-	if v.Participants < max(r.MinCrowd, 1) {
+	slices.Sort(all)
+	result := &Result{Coin: factors.Coin, convicted: slices.Compact(all)}
+	if v := r.verdictOf(record.TooFew, result); v.Participants < max(r.MinCrowd, 1) {
 		return nil, v, nil // in a small crowd even the count would say too much
 	}
-	ciphertext, err := r.openCiphertext(ctx, convicted)
-	if err != nil {
+	// Errors that cancel pass the search. To take out a table that it passed could leave one of them in the
+	// sum, where it would destroy every post unnoticed.
+	if len(result.convicted) > len(convicted) {
+		return result, record.Verdict{}, nil
+	}
+	if result.ciphertext, err = r.openCiphertext(ctx, convicted); err != nil {
 		return nil, record.Verdict{}, err
 	}
-	return &Result{v.Convicted, ciphertext}, record.Verdict{}, nil
+	return result, record.Verdict{}, nil
+}
+
+func (r *Round) verdictOf(outcome record.Outcome, result *Result) record.Verdict {
+	return record.Verdict{Outcome: outcome, Participants: r.admitted() - len(result.convicted), Convicted: result.convicted}
 }
 
 // openCiphertext opens the sum of the participants' ciphertexts.
@@ -134,12 +143,16 @@ func (r *Round) openCiphertext(ctx context.Context, convicted []Span) (field.Vec
 }
 
 // Tags decrypts the tag elements of an audit's result. The pad of the text elements stays shared.
-// It returns the verdict for which this server is to vote, and a Sum unless the verdict is to abort.
-// It needs no fragments.
+// The verdict is always to publish. It comes with a Sum only if the tags determine every text. Otherwise the
+// round is to be rescued, and the caller names the sum. Tags needs no fragments.
 //
 // The result must be one that five servers have named in the log. Two liars can count the posts as
 // soon as one honest server has sent its share, so from then on the round may not be given up.
 func (r *Round) Tags(ctx context.Context, result *Result) (record.Verdict, *Sum, error) {
+	v := r.verdictOf(record.Published, result)
+	if result.ciphertext == nil {
+		return v, nil, nil
+	}
 	shape, convicted := r.Scheme.Shape, r.spansOf(result.convicted)
 	pads, err := r.padShare(ctx, convicted)
 	if err != nil {
@@ -152,13 +165,11 @@ func (r *Round) Tags(ctx context.Context, result *Result) (record.Verdict, *Sum,
 	sum := &Sum{scheme: r.Scheme, ciphertext: result.ciphertext, tags: shape.TagElements(result.ciphertext)}
 	sum.tags.Sub(opened.Secret())
 
-	v := record.Verdict{Outcome: record.Overfull, Participants: r.admitted() - len(convicted), Convicted: result.convicted}
 	sum.plan = shape.Peel(sum.tags, v.Participants)
-	v.Count, v.Unrecovered = sum.plan.Count, sum.plan.Unrecovered
-	if v.Unrecovered > 0 && v.Count > shape.Limit {
+	if v.Count = sum.plan.Count; sum.plan.Unrecovered > 0 {
 		return v, nil, nil
 	}
-	v.Outcome, v.Sum = record.Published, sum.Hash()
+	v.Sum = sum.Hash()
 	return v, sum, nil
 }
 
@@ -180,15 +191,14 @@ func (r *Round) Texts(ctx context.Context, v record.Verdict, sum *Sum) ([]record
 	if plan == nil {
 		plan = r.Scheme.Shape.Peel(sum.tags, v.Participants)
 	}
-	if plan.Count == plan.Unrecovered {
+	if plan.Count == 0 {
 		return nil, nil
 	}
 	pads, err := r.padShare(ctx, convicted)
 	if err != nil {
 		return nil, err
 	}
-	// Solve on shares, and open only the result. The whole table would show
-	// texts that colluders have made collide, and that will be sent again.
+	// Solve on shares, and open only the result. That is shorter than the table.
 	plain := slices.Clone(sum.ciphertext)
 	plain.Sub(pads)
 	opened, err := r.Peers.Open(ctx, Texts, plan.Solve(plain))
@@ -239,11 +249,12 @@ func (r *Round) admitted() (n int) {
 	return n
 }
 
-// bucketSpans returns a span for each bucket.
-func (r *Round) bucketSpans() []Span {
-	spans := make([]Span, len(r.Buckets))
+// bucketSpans returns a span for each bucket that is not empty.
+func (r *Round) bucketSpans() (spans []Span) {
 	for b, submissions := range r.Buckets {
-		spans[b] = Span{b, 0, len(submissions)}
+		if len(submissions) > 0 {
+			spans = append(spans, Span{b, 0, len(submissions)})
+		}
 	}
 	return spans
 }

@@ -85,12 +85,39 @@ func TestOverfull(t *testing.T) {
 	w.crowd(posts+3, posts)
 	res := w.run()
 	res.expectSteps(Coin, Claims, Buckets, Ciphertext, Tags)
-	if v := res.verdict; v.Outcome != record.Overfull || v.Count != posts || v.Participants != posts+3 {
-		t.Errorf("verdict %+v", v)
-	}
+	res.expectRescue(posts)
 }
 
-// Being over the limit is no reason to abort if every text is determined.
+// A bucket that has only contributions is empty here.
+func TestEmptyBuckets(t *testing.T) {
+	w := newTestCluster(t, small)
+	w.crowd(0, 0)
+	w.crowd(3, 2)
+	w.crowd(0, 0)
+	culprit := w.crowd(3, 2)[1]
+	w.crowd(0, 0)
+	culprit.change(0, 1)
+	w.run().expect(culprit)
+}
+
+func TestTrapNoTagsAreOpenedIfOnlyTheFactorsConvictSomeone(t *testing.T) {
+	w := newTestCluster(t, small)
+	culprit := w.crowd(5, 3)[4]
+	w.falseFactors = []uint32{culprit.Header.Client}
+	res := w.run()
+	res.expectSteps(Coin, Claims, Buckets)
+	if res.expectRescue(0); !slices.Equal(res.verdict.Convicted, w.falseFactors) || res.verdict.Participants != 4 {
+		t.Errorf("verdict %+v", res.verdict)
+	}
+	if w.minCrowd = 5; w.run().verdict.Outcome != record.TooFew {
+		t.Error("it counts in the crowd")
+	}
+	w.minCrowd = 4
+	culprit.change(0, 1)
+	w.run().expect(culprit)
+}
+
+// Being over the limit is no reason for a rescue if every text is determined.
 func TestOverLimitButDecodable(t *testing.T) {
 	w := newTestCluster(t, 2)
 	n := w.scheme.Shape.Limit + 1
@@ -127,7 +154,7 @@ func jam(t *testing.T) (w *testCluster, victim, bystander *client) {
 // or by taking opened elements for the pad of c's first cell.
 func (res *result) readable(c *client) bool {
 	text := field.Vector(c.item.Text[:])
-	pad := slices.Clone(res.sum.ciphertext[res.scheme.Shape.Cell(0, int(c.item.Cells[0]))+3:][:len(text)])
+	pad := slices.Clone(slices.Concat(res.opened[Ciphertext].Coefficients[:]...)[res.scheme.Shape.Cell(0, int(c.item.Cells[0]))+3:][:len(text)])
 	pad.Sub(text)
 	return slices.ContainsFunc(res.opened[:], func(o *share.Opened) bool {
 		return o != nil && (slices.Contains(o.Secret(), text[0]) || slices.Contains(o.Secret(), pad[0]))
@@ -137,22 +164,15 @@ func (res *result) readable(c *client) bool {
 func TestTrapJammedTextStaysClosed(t *testing.T) {
 	w, victim, bystander := jam(t)
 	res := w.run()
-	if v := res.verdict; v.Outcome != record.Published || v.Count != 5 || v.Unrecovered != 4 || v.Convicted != nil {
-		t.Errorf("verdict %+v", v)
-	}
-	if !slices.Equal(res.posts, []record.Post{*bystander.post}) || !res.readable(bystander) {
-		t.Errorf("published %v", res.posts)
-	}
-	if res.readable(victim) {
-		t.Error("a text that was not published can be read")
-	}
-	if n := len(res.opened[Texts].Secret()); n != table.TextElements {
-		t.Errorf("%d elements were opened for one text", n)
+	if res.expectRescue(5); res.verdict.Convicted != nil || res.readable(victim) || res.readable(bystander) {
+		t.Errorf("a text can be read before the rescue, or someone is convicted: %+v", res.verdict)
 	}
 }
 
 func TestTrapNoTextBeforeTheVerdict(t *testing.T) {
-	w, victim, bystander := jam(t)
+	w := newTestCluster(t, small)
+	bucket := w.crowd(8, 2)
+	victim, bystander := bucket[0], bucket[1]
 	res := w.audit()
 	if res.readable(victim) || res.readable(bystander) {
 		t.Error("a text can be read before the verdict")
@@ -310,9 +330,12 @@ func FuzzParseSum(f *testing.F) {
 
 func FuzzParseResult(f *testing.F) {
 	scheme := upload.Scheme{Shape: table.ShapeFor(1)}
-	valid := (&Result{[]uint32{7}, make(field.Vector, scheme.Shape.Len())}).Bytes()
+	valid := (&Result{convicted: []uint32{7}, ciphertext: make(field.Vector, scheme.Shape.Len())}).Bytes()
 	f.Add(valid)
 	f.Add(valid[:8])
+	f.Add(valid[:41])
+	f.Add(new(Result).Bytes())
+	f.Add(append([]byte{2}, valid[1:]...))
 	f.Add(valid[:len(valid)-1])
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if r, err := ParseResult(scheme, b); err == nil && !bytes.Equal(r.Bytes(), b) {

@@ -16,8 +16,8 @@ const (
 
 	hashesSize    = share.Servers * sha256.Size
 	committedSize = hashesSize + ClaimElements*field.ElementSize
-	// DeclarationSize is the length of a declaration's encoding.
-	DeclarationSize = committedSize + sketchPoints*3*field.ElementSize
+	// factorsAt is where the factors begin. They come last, so that they push nothing out of what [Points] covers.
+	factorsAt = committedSize + sketchPoints*3*field.ElementSize
 )
 
 // A Declaration is what a header says of a whole table, as its Claim.
@@ -25,11 +25,12 @@ type Declaration struct {
 	FragmentHashes [share.Servers][32]byte
 	Claim          [ClaimElements]field.Element   // masked
 	Sketches       [sketchPoints][3]field.Element // each third of the ciphertext, at each point
+	Factors        []byte                         // a factored claim of the same post
 }
 
 // Bytes returns the declaration's encoding.
 func (s *Declaration) Bytes() []byte {
-	b := make([]byte, 0, DeclarationSize)
+	b := make([]byte, 0, factorsAt+len(s.Factors))
 	for i := range s.FragmentHashes {
 		b = append(b, s.FragmentHashes[i][:]...)
 	}
@@ -37,11 +38,13 @@ func (s *Declaration) Bytes() []byte {
 	for i := range s.Sketches {
 		b = append(b, field.Vector(s.Sketches[i][:]).Bytes()...)
 	}
-	return b
+	return append(b, s.Factors...)
 }
 
 // ParseDeclaration decodes a header's Claim.
 func ParseDeclaration(b []byte) (s Declaration, err error) {
+	at := min(len(b), factorsAt)
+	b, s.Factors = b[:at], b[at:]
 	for i := range s.FragmentHashes {
 		b = b[copy(s.FragmentHashes[i][:], b):]
 	}

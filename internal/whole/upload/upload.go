@@ -7,9 +7,12 @@
 package upload
 
 import (
+	"cmp"
 	"crypto/rand"
 	"slices"
 
+	"github.com/lanternwall/lanternwall/internal/factored/claim"
+	sheet "github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/pad"
@@ -31,12 +34,15 @@ type Scheme struct {
 	Federation [32]byte
 	Round      uint64
 	Shape      table.Shape
+	Sheet      *sheet.Shape // of the factors; nil for the standard one
 }
 
 // For returns the scheme of the round with those terms.
 func For(federation [32]byte, round uint64, terms record.Terms) Scheme {
-	return Scheme{federation, round, table.ShapeFor(terms.Capacity)}
+	return Scheme{Federation: federation, Round: round, Shape: table.ShapeFor(terms.Capacity)}
 }
+
+func (s Scheme) sheet() *sheet.Shape { return cmp.Or(s.Sheet, sheet.Standard) }
 
 // FragmentLen returns the number of elements in a fragment.
 func (s Scheme) FragmentLen() int { return share.FragmentLen(s.Shape.Len()) }
@@ -59,15 +65,18 @@ func (s Scheme) KeyShare(server int, held []submission.Held) pad.Key {
 }
 
 // Sizes implements [submission.Encoder].
-func (s Scheme) Sizes() (claim, body int) { return DeclarationSize, field.ElementSize * s.Shape.Len() }
+func (s Scheme) Sizes() (declaration, body int) {
+	return factorsAt + claim.Size(s.sheet()), field.ElementSize * s.Shape.Len()
+}
 
-// MaxNonce implements [submission.Encoder].
+// MaxNonce implements [submission.Encoder]. The factors have room for more, but must have the same nonce.
 func (s Scheme) MaxNonce() uint64 { return 1<<32 - 1 }
 
 // Fill implements [submission.Encoder]. The table never exists without its pad.
 func (s Scheme) Fill(draft *submission.Draft, post *record.Padded) {
 	d, item := s.start(draft), s.Shape.Place(post, rand.Reader)
 	d.Claim(item)
+	d.Factor(post)
 	d.Encrypt(item)
 	d.Commit()
 	d.Finish()
@@ -94,9 +103,17 @@ func (s Scheme) start(draft *submission.Draft) *Draft {
 		usable := !slices.Contains(elements[:table.Lanes], 0)
 		clear(elements)
 		if usable {
+			d.Declaration.Factors = make([]byte, claim.Size(s.sheet()))
 			return d
 		}
 	}
+}
+
+// Factor sets the factors, from which the post is read if the round's table cannot be decoded. Their tag
+// is drawn apart from the item's cells.
+func (d *Draft) Factor(post *record.Padded) {
+	claim.Encoder{Shape: d.Scheme.sheet()}.Fill(d.Draft, post)
+	d.Declaration.Factors = d.Header.Claim
 }
 
 // Encrypt sets the ciphertext to the pad of the seeds' key plus the table of item.

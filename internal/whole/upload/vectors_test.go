@@ -25,12 +25,13 @@ const (
 # The root of pair T, from 0 to 20, is 32 bytes of value T in round 5.
 # The header's salt is 16 bytes of 0x02, and its dealing's hash is 32 bytes of 0x03.
 # The entry has cells 1, 2, 3, 4, 40, and text words 101, 102, ..., 121 (decimal).
+# The factors, which have vectors of their own, are 600 zeros.
 # Shares are those of server 3.
 `
 )
 
 func vectorDraft() *Draft {
-	d := Scheme{[32]byte(bytes.Repeat([]byte{1}, 32)), 7, table.Shape{Width: 40}}.NewDraft(9)
+	d := Scheme{Federation: [32]byte(bytes.Repeat([]byte{1}, 32)), Round: 7, Shape: table.Shape{Width: 40}}.NewDraft(9)
 	for pair := range d.Roots {
 		d.Roots[pair] = [32]byte(bytes.Repeat([]byte{byte(pair)}, 32))
 	}
