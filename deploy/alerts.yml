@@ -70,11 +70,11 @@ groups:
           action: "Keep your log, and ask the other operators whether they saw it too."
 
       - alert: LanternwallRoundsAborting
-        expr: sum without (outcome) (increase(lanternwall_rounds_total{outcome=~"overfull|gave_up|stalled|roots_lost"}[15m])) > 5
+        expr: sum without (outcome) (increase(lanternwall_rounds_total{outcome=~"gave_up|stalled|roots_lost"}[15m])) > 5
         labels: {severity: ticket}
         annotations:
           summary: "Rounds keep aborting."
-          action: "Overfull rounds mean lasting demand or spam, and given-up ones mean that servers are too slow. Stalled ones mean that fewer than five could take uploads."
+          action: "Given-up rounds mean that servers are too slow. Stalled ones mean that fewer than five could take uploads."
 
       - alert: LanternwallCrowdThin
         expr: lanternwall_participants < 1.2 * lanternwall_min_crowd

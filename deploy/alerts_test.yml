@@ -115,7 +115,7 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'lanternwall_rounds_total{job="lanternwall",instance="a",outcome="overfull"}', values: 0 0 3x17 3+2x10}
+      - {series: 'lanternwall_rounds_total{job="lanternwall",instance="a",outcome="gave_up"}', values: 0 0 3x17 3+2x10}
       - {series: 'lanternwall_rounds_total{job="lanternwall",instance="a",outcome="published"}', values: 0+2x30}
     alert_rule_test:
       - {alertname: LanternwallRoundsAborting, eval_time: 15m}
@@ -125,7 +125,7 @@ tests:
           - exp_labels: {job: "lanternwall", instance: "a", severity: "ticket"}
             exp_annotations:
               summary: "Rounds keep aborting."
-              action: "Overfull rounds mean lasting demand or spam, and given-up ones mean that servers are too slow. Stalled ones mean that fewer than five could take uploads."
+              action: "Given-up rounds mean that servers are too slow. Stalled ones mean that fewer than five could take uploads."
 
   - interval: 1m
     input_series:

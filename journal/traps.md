@@ -80,7 +80,6 @@ for the retries.
 
 | trap | test | what was taken out | how it failed |
 | --- | --- | --- | --- |
-| Only the chance in that round's own terms | `TestTrapChanceIsThatRoundsOwn` in client | used the newest terms' chance | the post went out in round 4, whose chance was 0 |
 
 ## Ordering
 
@@ -148,7 +147,7 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | A proposer replays entries | `TestTrapReplaysAndRestoresChangeNothing` in internal/ledger | the duplicate check on motions | seed 0: the ledgers differ |
 | A proposer includes garbage | `TestTrapProposerCannotForgeStatements` in internal/ledger | the signature check | accepted with bit 9 flipped |
 | No two servers can mint clients | `TestTrapTwoServersCannotMintClients` in internal/ledger | verifying enrolments in Apply | two servers enrolled a client of their own |
-| Spammers ignore the chance | `TestTrapSpammersCannotDriveTheChanceToNothing` in internal/ledger | the cap of demand at the participants | the chance fell to 262 in 65536 |
+| Only the factors convict one of two members whose errors cancel | `TestTrapNoTagsAreOpenedIfOnlyTheFactorsConvictSomeone` in internal/whole/tally | skipping the tags | the tags were opened |
 | A liar changes the hash of its point, or gets in front of others | `TestTrapFirstHashesStayInLogOrder` in internal/ledger | one hash for each server, in each of the three lists; separately, late hashes were put in front | a second hash was taken; the list 6, 2, 1 became 1, 6, 2 |
 | A restored server has forgotten the hashes | `TestTrapFirstHashesStayInLogOrder` in internal/ledger | the list for the tags, from the snapshot | server 7's second hash was taken |
 | The sixth and seventh votes are dropped, and their hashes are the honest ones | `TestTrapSixthAndSeventhHashesCount` in internal/ledger | hashes refused after the fifth vote; separately, after the verdict | one hash of seven was listed; six of seven |

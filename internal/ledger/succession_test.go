@@ -92,8 +92,8 @@ func TestAnEraEndsAndTheNextStartsFromItsSnapshot(t *testing.T) {
 		for n := 1; n <= 2; n++ {
 			w.submit(Move{w.fed.Moved(n, federationtest.Addresses{Client: "new.example:1"}).Server(n).Addresses}, n)
 		}
-		w.rounds[3].terms.Capacity *= 2 // as demand would have left it
 		size := w.round(3).Terms.Capacity
+		w.sizer.demand, w.unused = 4*size, [2]byte{7, 208} // as a jam under an earlier program would have left them
 		a, key := w.changeVote(1)
 		a.Period = time.Minute
 		w.submit(a, five...)

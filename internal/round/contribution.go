@@ -5,11 +5,11 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// contribute gets seeds of this server's own admitted. Each attempt has a
+// contribute gets seeds of this server's own admitted, if the round wants them. Each attempt has a
 // fresh dealing, so there is nothing to remember across a restart.
 func (r *Round) contribute() {
 	me := submission.Contributor(r.Self)
-	for r.Wants(me) {
+	for r.layout.Contributions && r.Wants(me) {
 		var sub *submission.Submission
 		r.Unlocked(func() { // Deal fails only for a key of the wrong size
 			sender := submission.Sender{Federation: r.format.Federation, Key: r.Key.Identity, Life: r.format.Life}

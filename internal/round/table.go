@@ -55,4 +55,7 @@ type Layout struct {
 
 	Body   int    // that a client uploads beside its claim
 	Bodies Bodies // nil if Body is zero
+
+	// Contributions says that each server adds seeds of its own to the round.
+	Contributions bool
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/batch"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
@@ -52,7 +53,10 @@ func TestTrapElementOfQInABody(t *testing.T) {
 		withServer(t, func(s *testServer) {
 			taken := s.upload(p, body) == wire.Send
 			time.Sleep(time.Second)
-			if packed := submitted[ledger.Roster](s) != nil; taken != (name == "") || packed != taken {
+			packed := slices.ContainsFunc(submitted[ledger.Roster](s), func(e ledger.Roster) bool {
+				return slices.ContainsFunc(e.Items, func(item batch.Item) bool { return !isContributor(item.Client) })
+			})
+			if taken != (name == "") || packed != taken {
 				t.Errorf("%q: it was taken: %v; packed: %v", name, taken, packed)
 			}
 		})

@@ -107,7 +107,10 @@ func (w *wholeTable) watch() {
 
 func (w *wholeTable) Layout() round.Layout {
 	shape, factors := w.scheme.Shape, w.factors.Layout()
-	l := round.Layout{Sum: 2 * field.ElementSize * shape.Len(), Reveals: factors.Reveals, Shape: factors.Shape, Bodies: w}
+	l := round.Layout{
+		Sum: 2 * field.ElementSize * shape.Len(), Bodies: w,
+		Reveals: factors.Reveals, Shape: factors.Shape, Contributions: factors.Contributions,
+	}
 	l.Share = func(step, clients int) int {
 		if step >= int(tally.Steps) {
 			return factors.Share(step-int(tally.Steps), clients)

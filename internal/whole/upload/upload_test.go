@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/factored/claim"
+	sheet "github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
@@ -176,4 +178,36 @@ func FuzzParseDeclaration(f *testing.F) {
 			t.Error("a declaration has a second encoding")
 		}
 	})
+}
+
+// With another nonce there, a rescued post's sender would miss its digest, and post again.
+func TestTheFactorsHaveTheSamePost(t *testing.T) {
+	s := newFixture(t, 1).Scheme
+	for _, post := range []record.Post{{Text: "a post", Nonce: s.MaxNonce()}, {}} {
+		d := submission.NewDraft(s.Federation, s.Round, 1)
+		s.Fill(d, new(record.Pad(post)))
+		if size, _ := s.Sizes(); len(d.Header.Claim) != size || size > submission.MaxClaim {
+			t.Errorf("the claim has %d bytes, and should have %d", len(d.Header.Claim), size)
+		}
+		factors := must.Get(ParseDeclaration(d.Header.Claim)).Factors
+		for pair := range submission.Pair(submission.Pairs) {
+			claim.OfDraft(d)(factors, pair)
+		}
+		_, values := claim.Split(factors)
+		if got, _ := (*sheet.Text)(values).Post(); got != post {
+			t.Errorf("the factors have %+v, not %+v", got, post)
+		}
+	}
+}
+
+func TestEachFragmentHashChangesThePoints(t *testing.T) {
+	d := newFixture(t, 1).draft(1)
+	d.Finish()
+	for i := range d.Declaration.FragmentHashes {
+		before := Points(d.Header)
+		d.Declaration.FragmentHashes[i][31]++
+		if d.Finish(); Points(d.Header)[0] == before[0] {
+			t.Errorf("fragment %d can be chosen to suit the points", i+1)
+		}
+	}
 }
