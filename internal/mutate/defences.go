@@ -66,6 +66,15 @@ var defences = []defence{
 			"agreed, err := w.awaitAudit(ctx)",
 			"var agreed []byte; if result != nil { agreed = result.Bytes() } else { agreed, err = w.awaitAudit(ctx) }"},
 	}, schedules, "share of the tags .* while the round can still be given up"},
+	{"simulation/no-rescue", []edit{
+		{"internal/whole/tally/tally.go", "sum.plan.Unrecovered > 0", "false"},
+	}, script("TestJammersKeepNoPostOut"), "share of the texts .* is not of the length"},
+	{"simulation/cancelling-pair", []edit{
+		{"internal/whole/tally/tally.go", "len(result.convicted) > len(convicted)", "false"},
+	}, script("TestACancellingPair"), "share of the ciphertext .* is not of the length"},
+	{"simulation/early-commit", []edit{
+		{"internal/whole/whole.go", "w.factors.AuditOnly(ctx)", "w.factors.Audit(ctx)"},
+	}, script("TestARescueLeavesOut"), "progress: "},
 	{"simulation/record", []edit{
 		{"internal/round/texts.go",
 			"return r.Write(RecordFile, encoded)",

@@ -138,12 +138,12 @@ func TestARescueLeavesOutWhoeverSpoiledOnlyItsTable(t *testing.T) {
 	a.faults = func(w *testCluster) {
 		var done []string
 		w.restarts = func(r *serverRun, where string) bool {
-			isNew := r.number > 1 && strings.HasPrefix(where, "whole ") && !slices.Contains(done, where)
+			isNew := w.round(2).audited && strings.HasPrefix(where, "whole ") && !slices.Contains(done, where)
 			if isNew {
 				done = append(done, where)
 			}
 			return isNew
 		}
 	}
-	a.play(t, "a restart at every step")
+	a.play(t, "a restart at every step after the audit")
 }
