@@ -115,7 +115,7 @@ func TestDamagedRecordDoesNotTakeLaterOnesWithIt(t *testing.T) {
 	})
 	g.stop(allServers...)
 	for _, n := range allServers {
-		g.rewrite(n, "rounds/*/*", func(b []byte) []byte { return append(flipFirst(slices.Clone(b)), b...) })
+		g.rewrite(n, fmt.Sprintf("rounds/%d/*", g.round), func(b []byte) []byte { return append(flipFirst(slices.Clone(b)), b...) })
 	}
 	g.start(allServers...)
 	g.waitServing(allServers...)

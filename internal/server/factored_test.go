@@ -67,7 +67,7 @@ func asShare(m wire.Message) (_ *wire.Share, ok bool) {
 }
 
 // widenedAbove returns factored tables that are widened for few posts, and send each product share in one piece.
-func widenedAbove(posts int) round.Kind {
+func widenedAbove(posts int) factored.Kind {
 	kind := factored.Standard
 	kind.WidenAbove, kind.Chunk = posts, kind.Shape.SheetsSize(2)
 	return kind

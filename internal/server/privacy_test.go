@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
+	"github.com/lanternwall/lanternwall/internal/whole"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -152,7 +153,8 @@ func newPrivacyHarness(t *testing.T, tables federation.Tables) *privacyHarness {
 	}
 	g.adjust = func(ctx context.Context, n int, config server.Config) server.Config {
 		config = s.tap(n, config)
-		config.WrapKind = func(kind round.Kind) round.Kind {
+		config.WrapKind = func(round.Kind) round.Kind {
+			kind := whole.New(widenedAbove(0), 0) // for a product share in one message
 			if tables == federation.Factored {
 				kind = widenedAbove(privacyWidensAbove)
 			}

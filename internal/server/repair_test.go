@@ -114,7 +114,12 @@ func (g *testCluster) until7HasAll(e *bucketReceipts) {
 			}
 			done = len(all) > 0 && len(e[7]) == len(all)
 		})
-		return done
+		// Receipts name no round, so those for the next round's contributions could pass for this one's.
+		sums := func(n int) int {
+			saved, _ := os.ReadFile(filepath.Join(g.dataDir(n), "rounds", fmt.Sprint(g.round), "sums"))
+			return len(saved)
+		}
+		return done && !slices.ContainsFunc(allServers, func(n int) bool { return sums(n) > sums(7) })
 	})
 }
 
