@@ -143,3 +143,18 @@ An export now fails while its desk is behind ([bug 881](bugs/bug-881-desk-behind
 ## The changes with bug 212
 
 `TestLiarsCannotHoldARoundOpenByWithholdingNames` and `TestAnAdmissionToTheNextRoundDoesNotLetACopyRepeatAPost` need an upload that stays at four passes. Since [the bypass](bugs/bug-212-unnoticed-loss.md), withholding its batch no longer does that. So the member also spoils three MACs. They demand what they did.
+
+## Changed for the rescue of whole tables
+
+The author of [the rescue](rescue.md) wrote this list. Nobody else has checked it yet.
+
+| test | change |
+| --- | --- |
+| `ledger/jam_test.go` | It used a private copy of the verdict. `simulation/rescue_test.go` plays such attacks on real rounds, with a far smaller table, and demands every post |
+| `ledger/terms_whole_test.go`, `TestChanceIsExact`, `TestTrapChanceIsThatRoundsOwn` | The chance and the growth are gone. New tests demand that neither comes back |
+| `TestTheSenderOfAJammedPostIsToldSo`, and the jammed cases in `client` and `outbox` | An unrecovered post is now kept with either kind of table |
+| The tests of the founders' question, and of the door's warning | Both are gone |
+| `TestOverfull`, `TestTrapJammedTextStaysClosed`, `TestPrivacy/whole` | They demand a rescue. `TestTrapNoTextBeforeTheVerdict` now has a table that decodes |
+| `TestTrapElementOfQInABody`, `TestDamagedRecordDoesNotTakeLaterOnesWithIt`, `until7HasAll` | They allow for contributions, in the next round too |
+| The drills' checker, *jam-whole*, *overfull-whole*, *quiet-whole* | They excuse no overfull round and no unrecovered post |
+| `uploadAtCapacity` | **Weaker when receipts are late.** It allows up to two repeats for each client that waited 2 s or more. Otherwise the limit is as before |

@@ -1,16 +1,17 @@
 # Rescuing a whole table from its factors
 
-**The idea holds, but the design must change first.** As written, it can hang a round within two faults, and mark a complete round as missing posts. With the changes below, we found no way to lose a saved post, narrow down a sender, convict an honest client or fork.
+**A whole table that members jam or overfill is read from factors, and loses no post.** That mends bugs [35](bugs/bug-35-whole-jam.md) and [328](bugs/bug-328-whole-overfill.md), for 600 bytes an upload.
 
-**It is not built.** `whole-jam` and `whole-overfill` stay open. The review was by reading commit 37a4a795, by a model that wrote none of the code. No attack here was run. Paths leave out `internal/`.
+The first design could hang a round within two faults. A review found that by reading commit 37a4a795. The reviewer was a model that wrote none of the code.
+The design was built with all eight of its changes. The code itself has had no such review. Paths leave out `internal/`.
 
 ## The design
 
-Members can jam or overfill a whole table. So each whole upload would also carry the 600-byte factored claim of the same post. The servers run both audits, and convict whoever fails either. If the whole table decodes completely, they publish it. Otherwise they *rescue* the round: after the verdict, they read the posts from the claims. No round is overfull.
+Members can jam or overfill a whole table. So each whole upload also carries the 600-byte factored claim of the same post. The servers run both audits, and convict whoever fails either. If the whole table decodes completely, they publish it. Otherwise they *rescue* the round: after the verdict, they read the posts from the claims. No round is overfull.
 
 If the factored audit alone convicts someone, they rescue without opening the tags. Two members' errors can cancel in the whole table, and taking out only one would silently destroy every post.
 
-## What must change
+## What the review changed
 
 1. **An early Commit hangs the round.** The factored `Audit` commits at once to a sheet without those whom it convicted. If a member spoils only its whole table, that is the wrong crowd. A Commit is never replaced. With one server down, no share matches its hash, and only a void ends the round. *Begin reveals only after the verdict, with both audits' convictions.*
 
@@ -26,32 +27,41 @@ If the factored audit alone convicts someone, they rescue without opening the ta
 
 7. **Two defences can vanish unnoticed.** Whole claims must still need five passes, so `Ledger.factored` cannot simply become true. And `whole/links.go` finds the previous round by its Go type. A wrapper around both tables would stop a round yielding the link to the one before. *Put the factors inside `wholeTable`.*
 
-8. **It needs a new protocol version.** Old blocks would give other terms when replayed. `upgrade` knows only versions 4 and 5, and signs a vote that version 6 refuses.
+8. **It needs a new era.** Old blocks would give other terms when replayed. Protocol 6 was not released yet, so it took no new number.
 
 ## What held
 
 The halves have different key labels and independent tags. Members can choose the route, but neither route shows who sent what. The count opens only once the round cannot be given up. Each audit always passes an honest client. The route is witnessed, and five Opened fix one record.
 
-## What it still costs
+## No table grows beyond its capacity
+
+Members could grow the table to its ceiling, and so push out slow clients. A rescue carries any demand, so that growth is gone, and so is the chance.
+The ceiling stays in the federation's file, because the fingerprint covers it. Members can still keep a quiet table from shrinking.
+
+## What it costs
+
+| | in every round | in a rescued round |
+| --- | --- | --- |
+| a client's bytes | 600 more, or 0.2% at a capacity of 1,000 | the same |
+| a server's bytes, calculated for 50,000 clients | 30 MB more synced, and 8.4 MB more to each peer | also a factored round's product shares |
+| a server's CPU, from a model with the real arithmetic | 11 µs a client | 10 more for the sheet, and 10 for each check |
+| delay | three more openings before Audited | a reveal in place of one opening. Its Commit follows the verdict, so a check waits for one more block |
+
+One run of each drill, on five cores of a busy machine: *jam-whole* took 0.46 s from the close to co-signed at the median, with 480 clients and every round jammed.
+*smoke-whole* took 0.34 s, with 301 clients and no jam. The old program was not timed beside them, so the difference is not measured.
 
 - Three members can force a rescue in every round, and are never excluded.
-- At 50,000 clients, each server syncs 30 MB more a round, and sends each peer 8.4 MB more for the audit.
-- Product shares ignore `uplink_mbit`, and whole federations do not bundle connections. A flood's widening competes with the next round's fragments. Finishing within two periods is unmeasured.
-- Members can still grow the table to its ceiling, and push out slow clients. Consider ending that growth.
-- Whole tables inherit the factored round that three faults leave stuck.
+- Product shares ignore `uplink_mbit`, and whole federations do not bundle connections. A flood's widening competes with the next round's fragments. That is not measured on thin links, or at full size.
+- Whole tables inherit the factored round that three faults leave stuck, and the need for three contributions.
 
-## Build plan
+## What was tried
 
-Steps 1 and 2 can land alone. The rest must land together.
+- `simulation/rescue_test.go` plays jams, a flood, the cancelling pair, and a culprit whom only the table's audit finds. The random schedules take both routes.
+- *jam-whole* had all 300 posts in their rounds, with no retry.
+- A real federation of 77fa7de7 was upgraded just after two overfull rounds, with a grown table and a chance of 1 in 32. All 128 waiting posts came out, once each. That was one run, of a changed copy of the rehearsal.
 
-| step | files | tests |
-| --- | --- | --- |
-| 1. Split auditing from revealing, and allow an offset for steps | `factored/{verdict,steps,checks}.go` | Vectors unchanged. Auditing alone commits nothing |
-| 2. Filter the buckets | `whole/{bucket,pull,store}.go`, `whole/tally` | A contribution first, last, alone, malformed, and beside a culprit |
-| 3. Join the claims | `submission/header.go`, `whole/upload` | Both halves give one digest. Each fragment hash changes the points. Largest upload and batch. Equal traces with and without posts |
-| 4. Allow contributions and Commits, refuse overfull, make the chance certain | `ledger/{admission,commitments,round,terms_whole}.go` | Four passes admit nobody. Snapshots reload. Old demand lowers no chance |
-| 5. Run both audits | `whole/{whole,audited}.go`, `whole/tally/sum.go` | Each half spoiled. Two contributions open nothing. A fetched result beside two silent liars |
-| 6. Rescue | `whole/whole.go`, `whole/tally/tally.go`, `factored/posts.go` | The cancelling pair. A whole-only culprit with a server down. Three jammers leave nothing unrecovered. A calm round sends no product share |
-| 7. Settle | `client/outbox`, `client/session/settle.go`, `ui/page/view` | A lost upload goes again. A post in an unpeeled sheet is kept |
-| 8. Upgrade | `upgrade`, `wire/version.go`, `ops/operator/jamming.go` | Real old programs, upgraded during a jam. `--accept-jamming` says what to change |
-| 9. Attack it | `simulation`, `ledger/jam_test.go`, the drills | Restarts at every step of each route. The four marked tests, on real rounds. *jam-whole* and *overfull-whole* demand every post. Time a flood on thin links with two liars |
+## The drill that uploaded 300,653 bytes
+
+*overfull-whole* once missed its limit of 300 KB a client on a crowded host. Its table cannot have grown: the ceiling was the capacity.
+The figure is a mean that includes second uploads. A client makes one when its receipts take longer than a turn, which is 2.2 to 3 s there, and a few in a hundred use up the margin.
+That cause is inferred from the code, and was not reproduced. Second uploads are the defence against censors, so they stay. The drill now allows for a repeat only if it measured a client's receipts as that late.

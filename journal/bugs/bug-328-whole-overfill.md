@@ -1,13 +1,13 @@
 # Whole tables: overfilling counts waiting posts, and founders were not told
 
-**Open.** Whole tables stay as they are. The bug now has a marked test, and each founder must accept it.
+**Mended by [the rescue](../rescue.md).** No round is overfull, so load makes no post go again.
 
 ## How it showed
 
 By reading. [Bug 34](bug-34-overfill.md) was mended for factored tables only. The record of an overfull whole table has the number of posts sent.
 1,401 colluders subtract their own, and learn in which rounds an honest post went. Its sender was present in all of those.
 
-The marked test plays that with the real decoder, terms and outbox: 2,000 honest clients, a tenth absent from each round, and one post.
+A test played that with the real decoder, terms and outbox: 2,000 honest clients, a tenth absent from each round, and one post.
 After 38 overfull rounds the post came out among 1,821 participants, of whom 307 were suspects.
 
 The README also said that three jammers can keep a saved post out of a round. Three lose only their own posts. Beside 1,000 honest posts, a review found
@@ -24,18 +24,11 @@ that 3 caught none in 600 rounds, 99 caught some in 5 of 300, and 210 in 68 of 1
 
 None was built. Factored tables have neither fault, and are the default.
 
-## What changed
+## Fix and cost
 
-`federation assemble`, a first `federation accept` and both sides of a ceremony state the risks, and need a yes. `--accept-jamming` answers for a script.
-In a ceremony it is a question of its own, before the one on the fingerprint, so that one yes cannot stand for both.
-The demo and the drills make their federations without those commands.
-
-## Cost
-
-A script that founds a federation with whole tables needs the flag.
+For a time each founder had to accept the risk. Now an overfilled round is read from factors, at [these costs](../rescue.md#what-it-costs).
+The question is gone, and `--accept-jamming` only says to leave it out.
 
 ## Tests
 
-`TestColludersCannotCountWaitingPostsByOverfillingAWholeTable` and `TestJammersKeepNoSavedPostOutOfAPublishedRound` are marked.
-`TestTheRecordCountsEveryPostThatAJamCatches` and `TestTheSenderOfAJammedPostIsToldSo` show that a sender is told the truth, as was already so.
-`jamming.txtar` and `TestEachFounderAcceptsThatWholeTablesCanBeJammed` test the question.
+`TestColludersCannotAbortAWholeTableByOverfillingIt`, `TestNoVerdictOnAWholeTableLeavesPostsOut` and `jamming.txtar`.

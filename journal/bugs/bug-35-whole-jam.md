@@ -1,6 +1,6 @@
 # With whole tables, 861 members stop every post for good
 
-Found by the review of b1f8cdc. **It is open, after the attempts below.** Factored tables, which are the default, cannot be jammed.
+Found by the review of b1f8cdc. **It is mended by [the rescue](../rescue.md),** after the attempts below had failed. Factored tables, which are the default, cannot be jammed.
 
 ## How it showed
 
@@ -47,10 +47,10 @@ For a source with five posts at a chance of one in eight, that is odds of 32,768
 The servers hold shares of each client's cells, so they could test who has a post in a jammed cell. In a full jam every cell is jammed, so that test names every honest sender.
 Counting the posts in parts of the crowd narrows senders down too, as in [bug 11](bug-11-bisection.md). A round in which honest clients send nothing would be safe to search, but jammers would know of it, and send nothing either.
 
-## Cost
+## Fix and cost
 
-Nothing was changed. [The figures](../../docs/whole-tables.md#progress) were from an older default, and are corrected.
+Each upload also has the factors of its post, and a round whose table does not decode is read from those. [The decision](../rescue.md#what-it-costs) has the costs.
 
 ## Test
 
-`TestJammersDoNotSilenceAWholeTableForGood` is the review's. `TestJammersWhoAdaptDoNotSilenceAWholeTableForGood` is new, so that the first two attempts cannot pass for a fix. Both are marked `whole-jam`.
+`TestJammersKeepNoPostOutOfAWholeTable` and the drill *jam-whole* demand every post in its round.
