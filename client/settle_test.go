@@ -43,7 +43,7 @@ func TestWhatSettlesARound(t *testing.T) {
 		"a receipt":                {func(*testFederation) {}, "saved2 published2", nil},
 		"another is convicted":     {edit(func(r *record.Record) { r.Convicted = []uint32{clientNumber + 1} }), "saved2 published2", nil},
 		"another is unrecovered":   {edit(func(r *record.Record) { r.Unrecovered = 1 }), "saved2 published2", []uint64{2}},
-		"its own is unrecovered":   {edit(func(r *record.Record) { r.Unrecovered, r.Posts = 1, r.Posts[1:] }), "saved2 retry2", []uint64{2}},
+		"its own is unrecovered":   {edit(func(r *record.Record) { r.Unrecovered, r.Posts = 1, r.Posts[1:] }), "saved2 kept2", []uint64{2}},
 		"it is convicted":          {edit(func(r *record.Record) { r.Convicted, r.Posts = []uint32{clientNumber}, r.Posts[1:] }), "saved2 retry2", []uint64{2}},
 		"the round aborts":         {func(w *testFederation) { w.abort(2, record.GaveUp) }, "saved2 retry2", nil},
 		"admitted with no receipt": {func(w *testFederation) { w.set(serverBehaviour{noReceipt: true}, everyone...) }, "published2", []uint64{2}},
@@ -57,11 +57,7 @@ func TestWhatSettlesARound(t *testing.T) {
 					w.run()
 					w.post("mine")
 					w.until(3, 0.09)
-					if name == "its own is unrecovered" && s != whole {
-						w.wantEvents(" accepted queued sent2 saved2 kept2")
-					} else {
-						w.wantEvents(" accepted queued sent2 " + c.story)
-					}
+					w.wantEvents(" accepted queued sent2 " + c.story)
 					if s.reads {
 						w.wantDigests()
 					} else {

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/table"
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
+	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -154,7 +155,7 @@ func (p *wholeOracle) searched(step tally.Step) bool {
 func (p *wholeOracle) allows(s receivedShare) bool {
 	if s.Step >= uint32(tally.Steps) {
 		if int(s.Step) != productStep(sheet) { // no round here is widened, so no check has that number
-			s.Step -= uint32(tally.Steps)
+			s.Share = &wire.Share{Step: s.Step - uint32(tally.Steps), Bytes: s.Bytes}
 		}
 		return (s.Step <= factored.StepTests || p.plan.Unrecovered > 0) && p.factors.allows(s)
 	}
