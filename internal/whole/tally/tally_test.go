@@ -334,6 +334,7 @@ func FuzzParseResult(f *testing.F) {
 	f.Add(valid)
 	f.Add(valid[:8])
 	f.Add(valid[:41])
+	f.Add([]byte{0})
 	f.Add(new(Result).Bytes())
 	f.Add(append([]byte{2}, valid[1:]...))
 	f.Add(valid[:len(valid)-1])
