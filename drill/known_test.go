@@ -29,6 +29,10 @@ var marks = map[string]mark{
 	"floods":         {"nobody_shut_out", keptOut},
 	"exhaust":        {"nobody_shut_out", keptOut},
 
+	// Two servers lie in widened rounds, at a period of 10 s. Every client then dials two more servers at once.
+	"surge":    {"nobody_shut_out", keptOut},
+	"widening": {"nobody_shut_out", keptOut},
+
 	// Servers are paused or cut off, at such a period. A silent server costs a client as much time as a censor does.
 	"sleeper":       {"nobody_shut_out", keptOut},
 	"crashes":       {"nobody_shut_out", keptOut},
@@ -37,6 +41,9 @@ var marks = map[string]mark{
 	// Servers with little CPU to spare work off the backlog of a restart.
 	"starve-restart": {"nobody_shut_out", func(t *testing.T) { knownbug.MarkShown(t, "thin-after-restart") }},
 }
+
+// strands lists the drills whose mark covers only violations that have [check.Stranded].
+var strands = []string{"surge", "widening"}
 
 // judge fails a drill for each violation, unless the drill has a mark for that rule.
 func judge(t *testing.T, drill string, violations []string) {
@@ -55,7 +62,8 @@ func judge(t *testing.T, drill string, violations []string) {
 
 func sortOut(drill string, violations []string) (known, others []string) {
 	for _, violation := range violations {
-		if m, marked := marks[drill]; marked && check.Breaks(violation, m.rule) {
+		covered := !slices.Contains(strands, drill) || strings.Contains(violation, check.Stranded)
+		if m, marked := marks[drill]; marked && covered && check.Breaks(violation, m.rule) {
 			known = append(known, violation)
 		} else {
 			others = append(others, violation)
@@ -73,7 +81,10 @@ func TestSprint(t *testing.T) {
 
 func TestAMarkCoversOneRuleOfOneDrill(t *testing.T) {
 	for drill, m := range marks {
-		violations := []string{"progress: a (" + m.rule + ")", "progress: b (no_thin_round)"}
+		violations := []string{"progress: " + check.Stranded + " (" + m.rule + ")", "progress: b (no_thin_round)"}
+		if known, _ := sortOut(drill, []string{"progress: a (" + m.rule + ")"}); len(known) == 0 != slices.Contains(strands, drill) {
+			t.Errorf("of a violation with another cause, the mark of %s covers %q", drill, known)
+		}
 		if known, others := sortOut(drill, violations); !slices.Equal(known, violations[:1]) || !slices.Equal(others, violations[1:]) {
 			t.Errorf("the mark of %s covers %q", drill, known)
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 )
 
 // These are the demands on whole tables.
@@ -40,27 +41,35 @@ func everyPostInItsRound(t *testing.T, d outcome) {
 	}
 }
 
-// uploadAtCapacity demands at most 300 KB a client and round. Only a client whose receipts take longer than a
-// server's turn may send more: it cannot tell a slow server from a censor, and must try up to two others.
 func uploadAtCapacity(t *testing.T, d outcome) {
-	const shortestTurn = 2000 // milliseconds
+	const limit = 300_000
 	r := d.report
-	var senders, repeats, late int
-	for _, round := range r.Rounds {
+	if r.AtCapacity == nil || r.AtCapacity.ClientUp > limit*(1+repeatsAfterLateReceipts(d)) || r.Rounds[0].UploadBytes > limit {
+		t.Errorf("a client uploads more than 300 KB: %+v, %+v", r.AtCapacity, r.Rounds[0])
+	} else if r.AtCapacity.ClientUp > limit {
+		t.Run("with repeats", func(t *testing.T) {
+			knownbug.MarkShown(t, "short-of-cpu")
+			t.Errorf("a client uploads %.0f bytes a round", r.AtCapacity.ClientUp)
+		})
+	}
+}
+
+// repeatsAfterLateReceipts returns how many further uploads, for each first one, late receipts can explain.
+// A client cannot tell a slow server from a censor, and tries up to two others.
+func repeatsAfterLateReceipts(d outcome) float64 {
+	const shortestTurn = 2000 // milliseconds
+	var senders, repeats int
+	for _, round := range d.report.Rounds {
 		u, _ := history.SumUploads(d.measurements, round.Round)
-		sent := d.workload.Clients - u.Silent
-		senders, repeats, late = senders+sent, repeats+max(u.Complete-sent, 0), late+len(u.Missed)
+		sent, late := d.workload.Clients-u.Silent, len(u.Missed)
 		for wait, clients := range u.Waits {
 			if wait >= shortestTurn {
 				late += clients
 			}
 		}
+		senders, repeats = senders+sent, repeats+min(max(u.Complete-sent, 0), 2*late)
 	}
-	t.Logf("%d uploads and %d repeats; %d had late receipts", senders, repeats, late)
-	limit := 300_000 * (1 + float64(min(repeats, 2*late))/float64(senders))
-	if r.AtCapacity == nil || r.AtCapacity.ClientUp > limit || r.Rounds[0].UploadBytes > 300_000 {
-		t.Errorf("a client uploads more than 300 KB: %+v, %+v", r.AtCapacity, r.Rounds[0])
-	}
+	return float64(repeats) / float64(senders)
 }
 
 func quiet(t *testing.T, d outcome) {

@@ -48,25 +48,35 @@ func overloads(w *workload.Workload, x *history.Index) (spans []history.FaultSpa
 // lateSwarm is how late, in seconds, a swarm must wake to show that it was short of a processor.
 const lateSwarm = 0.1
 
-// starvedOut returns how many clients sent no honest server anything by a round's deadline, while their own process
-// was short of a processor. No honest server can tell them from clients that have left. The time counts from the
-// round before, in which they ask about a round that they missed. For a client that reached a hostile server,
-// it counts only from then, when it had yet to dial the next.
+// starvedOut returns how many clients sent a round nothing, while their own process was short of a processor.
+// No server can tell them from clients that have left. The time counts from the round before, in which they ask
+// about a round that they missed.
 func (c *checker) starvedOut(r history.Event) (clients int) {
 	from, to := c.windowStart(r)-c.w.PeriodS, deadline(r)
 	squeezed := len(c.ofKind(clientsSqueezed).Faulty(from, to)) > 0
-	hostile := c.ofKind(workload.Hostile...).Faulty(c.windowStart(r), to)
-	counts := func(s history.Sending) bool { return s.T < to && !slices.Contains(hostile, s.Server) }
+	for _, m := range c.measurements {
+		if m.Uploads != nil && m.Uploads.Round == r.Round && (squeezed || from < c.lateUntil(m.Part, to)) {
+			clients += len(m.Uploads.Unsent)
+		}
+	}
+	return clients
+}
+
+// Stranded is in a violation of nobody_shut_out if [checker.stranded] accounts for all who are missing.
+const Stranded = "reached only hostile servers, and whose swarm then ran late"
+
+// stranded returns how many clients reached only hostile servers by a round's deadline, and had yet to dial
+// the next when their own process was short of a processor. That explains their absence, but does not excuse it.
+func (c *checker) stranded(r history.Event) (clients int) {
+	hostile := c.ofKind(workload.Hostile...).Faulty(c.windowStart(r), deadline(r)) // a liar's batches are void for the whole round
+	counts := func(s history.Sending) bool { return s.T < deadline(r) && !slices.Contains(hostile, s.Server) }
 	for _, m := range c.measurements {
 		if m.Uploads == nil || m.Uploads.Round != r.Round {
 			continue
 		}
-		lateUntil := c.lateUntil(m.Part, to)
-		if squeezed || from < lateUntil {
-			clients += len(m.Uploads.Unsent)
-		}
+		lateUntil := min(c.lateUntil(m.Part, deadline(r)), deadline(r))
 		for client, sendings := range m.Uploads.InVain {
-			if sendings[0].T < min(lateUntil, to) && !slices.ContainsFunc(sendings, counts) && !slices.Contains(m.Uploads.Unsent, client) {
+			if sendings[0].T < lateUntil && !slices.ContainsFunc(sendings, counts) && !slices.Contains(m.Uploads.Unsent, client) {
 				clients++
 			}
 		}

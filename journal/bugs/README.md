@@ -364,7 +364,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1055](bug-1055-desk-dollar.md) | The desk found nothing for a search with `$` |
 | [1056](bug-1056-read-on-a-later-page.md) | "Mark as read" on a later page cleared posts that no page had shown |
 | [1057](bug-1057-unreadable-outbox.md) | A bad sector in a running client's outbox lost its posts |
-| [1120](bug-1120-surge-starved-its-clients.md) | *surge* blamed the servers for clients whose own process stood still |
+| [1120](bug-1120-surge-starved-its-clients.md) | Two liars strand clients whose own process is short of CPU (open) |
 | [1121](bug-1121-liars-that-did-not-lie.md) | The drill's liars crashed, and one of their floods was refused unread |
 | [1080](bug-1080-upgrade-erased-a-log.md) | An upgrade erased a log that might be of another history |
 | [1081](bug-1081-restored-lifting.md) | A restored list lifted a mirror's later withholding |

@@ -1,4 +1,4 @@
-# *surge* blamed the servers for clients whose own process stood still
+# Two liars strand clients whose own process is short of CPU (open)
 
 Found by CI, while the machine's host took up to 42% of its time: a published round lacked 216 of 10,000 clients. On 9 to 12 shared cores it failed in four runs of four.
 
@@ -7,11 +7,10 @@ The clients of a lying entry must dial another server at just that time, and the
 
 The record did not show this, so it now has the server and time of each upload of a client without receipts. In one failed run, 616 of 647 such clients had reached only the liars.
 
-**Fix.** The test was wrong. It excused a starved client that had sent nothing, but took an upload to a liar for one that the servers should have admitted.
-Such a client is now excused too, if its process woke late after that upload. One that reached any honest server in time is not. The workload and limits are unchanged.
+**Not mended.** It is `short-period`: two liars keep clients out, at a period that no real federation can choose. The checker now says when such *stranded* clients account for all who are missing.
+*Surge* and *widening* have a mark for that violation alone. Their workloads and limits are unchanged. The record cannot tell whose queue held a dial, so the mark also covers slow servers beside a late swarm.
 
-**Cost.** The rule cannot tell whose queue held a dial. If a swarm is late and the servers are slow to shake hands, it blames the swarm.
-Of two failed runs that were judged again, one passes. The one whose swarm was 22 s late still fails, for missing receipts.
+**Taken back.** We first had the checker excuse those clients in every drill. A second reader showed that one late wake would then hide a client that never leaves a censor.
 
 **Not built.** Clients that have their receipts could wait until the deadline before they ask others for a late record. That would keep those handshakes away from the turns.
 But a lying entry would then leave its client a quarter of a period for two handshakes, which is too little on a slow line.
