@@ -1,11 +1,15 @@
 package drill_test
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // These are the demands on whole tables.
@@ -85,4 +89,7 @@ func quiet(t *testing.T, d outcome) {
 func jam(t *testing.T, d outcome) {
 	noJam(t, d)
 	everyPostInItsRound(t, d)
+	if log := must.Get(os.ReadFile(filepath.Join(d.out, "parts", "server1.log"))); !bytes.Contains(log, []byte(" took.sheet=")) {
+		t.Error("no round needed a rescue")
+	}
 }

@@ -158,3 +158,18 @@ The author of [the rescue](rescue.md) wrote this list. Nobody else has checked i
 | `TestTrapElementOfQInABody`, `TestDamagedRecordDoesNotTakeLaterOnesWithIt`, `until7HasAll` | They allow for contributions, in the next round too |
 | The drills' checker, *jam-whole*, *overfull-whole*, *quiet-whole* | They excuse no overfull round and no unrecovered post |
 | `uploadAtCapacity` | **Weaker when receipts are late.** It allows up to two repeats for each client that waited 2 s or more. Otherwise the limit is as before |
+
+## A second reading of the changes after 043aab6b
+
+A model that wrote none of them read the changes up to d9fc603f. Nobody has read the answers below.
+
+| it found weaker | answer |
+| --- | --- |
+| The checker's excuse for stranded clients | Taken back. It is a violation, with [a narrow mark](bugs/bug-1120-surge-starved-its-clients.md) in two drills |
+| The limit of 300 KB in *overfull-whole* | It is 300 KB again. An excess that late receipts explain, round by round, is marked `short-of-cpu`. That cause is inferred |
+| *jam-whole* need not have jammed | It demands a rescue |
+| Two tests of the page had no limit left | They have 30 s, where they once had 5 |
+| `TestDamagedRecordDoesNotTakeLaterOnesWithIt` damages one round's files | Those are the files that it always damaged. The next round now has contributions, and would give a second warning |
+| Three tests of status and of the engine wait for up to three minutes. The tests' client offers again after any late hang-up. `TestPrivacy` widens no rescue. A killed desk is not shown to become current | Left as they are |
+
+`TestAnOldEraSnapshotKeepsAllThatItHad` no longer wants a grown table to stay grown, since none grows.

@@ -90,6 +90,7 @@ func TestAnOldEraSnapshotKeepsAllThatItHad(t *testing.T) {
 				keys = append(keys, ledger.Signed{From: n, Statement: ledger.SealingKey{Serial: 1, Key: []byte("key")}})
 			}
 			l.Apply(l.Now(), keys)
+			era.Capacity = min(era.Capacity, fed.Capacity) // no table stays grown
 			if era.Tables == federation.Factored {
 				era.Capacity = 0 // it was a width
 			}
