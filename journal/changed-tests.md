@@ -54,11 +54,11 @@ Of the arithmetic's tests and the ledger's tests of hashes it mostly compared na
 
 | test | how | what would restore it |
 | --- | --- | --- |
-| The workload `widening` | It was changed after its first run failed. The reason given fits the code: a liar tells a former colluder the truth, and the checker wants that one to name it. But the restarts now come beside a dead server, and not a liar. So no restarted process meets false shares. Only the simulation has that. | Let the liar lie to a former colluder, and play the first workload again. |
-| `TestASlowSubscriberKeepsNoPublishedRoundInMemory` | The reply fell from 2 MB to 0.5 MB, and is read in a minute, so the first round's can end by itself. Twenty pinned replies are 10 MB, under the limit of 20 MiB. The feed is too short to block. | A larger share, and a run that fails without the hang-up. The feed keeps `TestAReplyThatIsNotReadOutlivesItsRoundByOnlyAPeriod`. |
+| The workload `widening` | It was changed after its first run failed. The reason given fits the code: a liar tells a former colluder the truth, and the checker wants that one to name it. But the restarts now come beside a dead server, and not a liar. So no restarted process meets false shares. Only the simulation has that. | Restored as *widening-liar*, outside CI. [The checker was wrong](bugs/bug-1121-liars-that-did-not-lie.md). |
+| `TestASlowSubscriberKeepsNoPublishedRoundInMemory` | The reply fell from 2 MB to 0.5 MB, and is read in a minute, so the first round's can end by itself. Twenty pinned replies are 10 MB, under the limit of 20 MiB. The feed is too short to block. | A larger share, and a run that fails without the hang-up. We ran it without: it passes, also when read at 3 KiB a second. The feed keeps `TestAReplyThatIsNotReadOutlivesItsRoundByOnlyAPeriod`. |
 | `TestPrivacy` | With factored tables it no longer voids a round. The old case cannot occur, but a void after the verdict can. | Void a factored round after its verdict, and one in its widening. |
-| The scenario of copied folders | It was new. It failed, was changed, and was [taken out](scenarios.md) with the cause unknown. | Put it back with a mark, or explain the failure. |
-| `TestTheLargestRoundCanPassBetweenServers` | It is new, and shows less than its name. It pays the limiter, but a real fetch has only 20 s. | Fetch the round through `catchUp`. |
+| The scenario of copied folders | It was new. It failed, was changed, and was [taken out](scenarios.md) with the cause unknown. | [Restored](bugs/bug-955-copies-starve-a-post.md). |
+| `TestTheLargestRoundCanPassBetweenServers` | It is new, and shows less than its name. It pays the limiter, but a real fetch has only 20 s. | [That limit is gone](bugs/bug-560-large-catch-up.md). |
 
 ### Weaker, for a reason
 
@@ -114,7 +114,7 @@ The search also misses the limit on a peer's connections, which was not restored
 
 ## The changes with bug 1011
 
-The first three have [their causes](bugs/bug-1011-three-tests-raced.md). The others were found by reading, and were not seen to fail. Their bugs last for ever, so waiting hides none. These verdicts are the author's.
+The first three have [their causes](bugs/bug-1011-three-tests-raced.md). The others were found by reading, and most were not seen to fail. Their bugs last for ever, so waiting hides none. These verdicts are the author's.
 
 | test | change |
 | --- | --- |
@@ -124,9 +124,52 @@ The first three have [their causes](bugs/bug-1011-three-tests-raced.md). The oth
 | `TestAStoppedEngineLeavesNoGoroutine` | It waits for the goroutines to end, where it slept for 3 s |
 | `TestThePageOutlastsSleep` | It waits for "Published", where it slept for 5 s |
 | `TestAFrozenTerminalDoesNotKeepAPostFromBeingCancelled` | It waits for the reply while the terminal stays frozen. The start, the post and the cancelling had 5 s together |
+| The two tests in `lost_votes_test.go`, and `TestTrapLostVotes` | Each waits for the hold that it judges, where it read one status. A late report changes that for a moment, and one of the two failed so under random pauses |
+| `TestStatusNamesAClientPortThatNobodyCanConnectTo` | It waits for the advice, where it read it once after five rounds. `TestAPortCountsAsShutOnlyWhileItsServerIsUp` times the probes, in virtual time |
+
+`TestAClientThatDoesNotReadDelaysNobody` failed by 20 ms when its link was made to write each frame alone. It now runs on one core, and still allows no delay.
+
+`TestLiarsCannotDrawOutARepair` failed once under random pauses. A server waits one period for a body and then hangs up, and the tests' client took that for success.
+Delaying one body by 2.2 s gave the same message. That client, which most tests of the server use, now offers again after a hang-up, but only if a period has passed.
 
 ## The changes with the desk's and the source's fixes
 
 `TestNoOutboxOpensAcrossAChangeOfPassphrase` asked for success from a change that was cut short, which was [bug 1052](bugs/bug-1052-lock-before-the-new-key.md). It now asks for an error, and checks the rest as before.
 
 An export now fails while its desk is behind ([bug 881](bugs/bug-881-desk-behind.md)). So the desk's fixture waits until it is not, and `TestAKilledDeskLosesNothing` asks for partial exports, which are what it had before.
+
+`TestStatusCountsPeersWhoseFrontsHaveFailed` lost its mark, and now waits until both peers are named, since [that news](bugs/bug-888-unseen-fronts.md) takes a moment. Nobody else has checked that yet.
+
+## The changes with bug 212
+
+`TestLiarsCannotHoldARoundOpenByWithholdingNames` and `TestAnAdmissionToTheNextRoundDoesNotLetACopyRepeatAPost` need an upload that stays at four passes. Since [the bypass](bugs/bug-212-unnoticed-loss.md), withholding its batch no longer does that. So the member also spoils three MACs. They demand what they did.
+
+## Changed for the rescue of whole tables
+
+The author of [the rescue](rescue.md) wrote this list. Nobody else has checked it yet.
+
+| test | change |
+| --- | --- |
+| `ledger/jam_test.go` | It used a private copy of the verdict. `simulation/rescue_test.go` plays such attacks on real rounds, with a far smaller table, and demands every post |
+| `ledger/terms_whole_test.go`, `TestChanceIsExact`, `TestTrapChanceIsThatRoundsOwn` | The chance and the growth are gone. New tests demand that neither comes back |
+| `TestTheSenderOfAJammedPostIsToldSo`, and the jammed cases in `client` and `outbox` | An unrecovered post is now kept with either kind of table |
+| The tests of the founders' question, and of the door's warning | Both are gone |
+| `TestOverfull`, `TestTrapJammedTextStaysClosed`, `TestPrivacy/whole` | They demand a rescue. `TestTrapNoTextBeforeTheVerdict` now has a table that decodes |
+| `TestTrapElementOfQInABody`, `TestDamagedRecordDoesNotTakeLaterOnesWithIt`, `until7HasAll` | They allow for contributions, in the next round too |
+| The drills' checker, *jam-whole*, *overfull-whole*, *quiet-whole* | They excuse no overfull round and no unrecovered post |
+| `uploadAtCapacity` | **Weaker when receipts are late.** It allows up to two repeats for each client that waited 2 s or more. Otherwise the limit is as before |
+
+## A second reading of the changes after 043aab6b
+
+A model that wrote none of them read the changes up to d9fc603f. Nobody has read the answers below.
+
+| it found weaker | answer |
+| --- | --- |
+| The checker's excuse for stranded clients | Taken back. It is a violation, with [a narrow mark](bugs/bug-1120-surge-starved-its-clients.md) in two drills |
+| The limit of 300 KB in *overfull-whole* | It is 300 KB again. An excess that late receipts explain, round by round, is marked `short-of-cpu`. That cause is inferred |
+| *jam-whole* need not have jammed | It demands a rescue |
+| Two tests of the page had no limit left | They have 30 s, where they once had 5 |
+| `TestDamagedRecordDoesNotTakeLaterOnesWithIt` damages one round's files | Those are the files that it always damaged. The next round now has contributions, and would give a second warning |
+| Three tests of status and of the engine wait for up to three minutes. The tests' client offers again after any late hang-up. `TestPrivacy` widens no rescue. A killed desk is not shown to become current | Left as they are |
+
+`TestAnOldEraSnapshotKeepsAllThatItHad` no longer wants a grown table to stay grown, since none grows.

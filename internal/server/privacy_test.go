@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
+	"github.com/lanternwall/lanternwall/internal/whole"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -59,8 +60,8 @@ type kindDriver interface {
 	attack(by *manualClient, malformed bool)
 	// runScenarios runs the scenarios that only this kind has.
 	runScenarios()
-	// steps returns how many steps have shares.
-	steps() int
+	// steps returns the steps whose shares the scenarios must bring out.
+	steps() []int
 	// read returns the post in an upload, if there is one and the seeds are right.
 	read(terms record.Terms, u *recordedUpload, seeds map[submission.Pair]submission.Seed) []record.Post
 	oracle(*roundResult) oracle
@@ -152,7 +153,8 @@ func newPrivacyHarness(t *testing.T, tables federation.Tables) *privacyHarness {
 	}
 	g.adjust = func(ctx context.Context, n int, config server.Config) server.Config {
 		config = s.tap(n, config)
-		config.WrapKind = func(kind round.Kind) round.Kind {
+		config.WrapKind = func(round.Kind) round.Kind {
+			kind := whole.New(widenedAbove(0), 0) // for a product share in one message
 			if tables == federation.Factored {
 				kind = widenedAbove(privacyWidensAbove)
 			}

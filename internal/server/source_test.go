@@ -114,6 +114,7 @@ func (s *manualClient) build(text string, tamper func(*upload.Draft)) *submissio
 	d := scheme.NewDraft(s.id)
 	d.Deal(s.key, submission.Life(s.g.fed.Period))
 	d.Claim(item)
+	d.Factor(new(record.Pad(record.Post{Text: text})))
 	d.Encrypt(item)
 	d.Commit()
 	tamper(d)
@@ -173,6 +174,7 @@ func awaitReply(conn wire.Conn) (_ wire.Conn, reply wire.Reply) {
 		case *wire.Receipt:
 			rest.unread = append(rest.unread, m)
 		case *wire.Keys, nil:
+			rest.ended = m == nil
 			return rest, reply
 		}
 	}
@@ -182,6 +184,7 @@ func awaitReply(conn wire.Conn) (_ wire.Conn, reply wire.Reply) {
 type rewoundConn struct {
 	wire.Conn
 	unread []wire.Message
+	ended  bool // before the server had dealt with the upload
 }
 
 func (c *rewoundConn) Receive(limit int) (m wire.Message, err error) {
@@ -195,7 +198,11 @@ func (c *rewoundConn) Receive(limit int) (m wire.Message, err error) {
 // upload offers until server n is in a state to decide.
 func (s *manualClient) upload(n int, sub *submission.Submission) (conn wire.Conn, reply wire.Reply) {
 	s.g.waitUntil("the entry is ready", func() bool {
+		began := time.Now()
 		conn, reply = s.offer(n, sub)
+		if rest, ok := conn.(*rewoundConn); ok && rest.ended && time.Since(began) >= s.g.fed.Period {
+			return false // a server waits a period for a body, and then hangs up
+		}
 		return reply != wire.Stalled && reply != wire.Early
 	})
 	return conn, reply
@@ -267,9 +274,7 @@ func (s *manualClient) deliver(n int, sub *submission.Submission) wire.Conn {
 func (s *manualClient) save(n int, sub *submission.Submission) []int {
 	s.g.t.Helper()
 	signers := s.receipts(s.deliver(n, sub), sub)
-	if s.g.fed.Tables == federation.Factored {
-		s.g.awaitContributions(n, sub.Header)
-	}
+	s.g.awaitContributions(n, sub.Header)
 	return signers
 }
 

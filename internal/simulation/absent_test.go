@@ -143,7 +143,7 @@ func TestAnAdmissionToTheNextRoundDoesNotLetACopyRepeatAPost(t *testing.T) {
 
 		refused := w.forge(&upload{client: source, post: post, counts: true, previous: common}, 5, false)
 		w.giveOnlyTo(refused, all...)
-		w.giveOnlyTo(w.forge(&upload{client: member}, 5, false), 1, 2, 3, 4)
+		w.giveOnlyTo(w.forgeForFour(member, 5), 1, 2, 3, 4)
 		w.drops = func(from, _ int, m wire.Message) bool { v, is := m.(*wire.Vouch); return is && v.ToTheEnd && from == 7 }
 		w.runUntil(w.rounds[5].Terms.Deadline.Add(period * 3 / 10))
 
@@ -169,4 +169,13 @@ func TestAFolderIsAdmittedToTwoRoundsInEitherOrder(t *testing.T) {
 		w.giveOnlyTo(first, 1, 2, 3, 4, 5, 6, 7)
 		w.wantEveryone(8)
 	})
+}
+
+// forgeForFour returns an upload whose MACs are right only for servers 1 to 4. No other passes it, even with its roots.
+func (w *testCluster) forgeForFour(member *client, round uint64) *upload {
+	u := w.forge(&upload{client: member}, round, false)
+	for i := 4; i < federation.Size; i++ {
+		u.MACs[i][0]++
+	}
+	return u
 }

@@ -208,7 +208,7 @@ func TestLiarsCannotHoldARoundOpenByWithholdingNames(t *testing.T) {
 			_, vote := statement.(ledger.Close)
 			return vote && r.number >= 6
 		}
-		u, deadline := w.forge(&upload{client: w.takeOver(0)}, 4, false), w.rounds[4].Terms.Deadline
+		u, deadline := w.forgeForFour(w.takeOver(0), 4), w.rounds[4].Terms.Deadline
 		w.runUntil(deadline.Add(-period / 2))
 		w.giveOnlyTo(u, 1, 2, 3, 4)
 		w.wantEveryone(7)
@@ -224,15 +224,48 @@ func TestCensorsGainNothingByLossesThatNobodyNotices(t *testing.T) {
 	slowtest.Mark(t)
 	for _, deals := range []bool{false, true} {
 		t.Run(fmt.Sprint("dealing ", deals), func(t *testing.T) {
-			if deals {
-				knownbug.Mark(t, "unnoticed-loss")
-			}
 			playQuiet(t, "", federation.Factored, 8, 2, func(w *testCluster) {
 				if deals {
 					w.dealAgain(w.clients[:2]...)
 				}
 				w.unheard = func(c *client, server int) bool { return c.number <= 2 && server != 1 }
 				w.drops = func(from, to int, m wire.Message) bool { _, is := m.(*wire.Batch); return is && from == 1 && to == 5 }
+				w.leaveOut(func(client uint32) bool { return client <= 2 })
+				w.wantEveryone(8)
+			})
+		})
+	}
+}
+
+// Server 5 gets no batch or fragment from the only entry of two clients. Roots come from only some of its peers.
+func TestCensorsGainNothingByAServerThatIsCutOffFromAnEntry(t *testing.T) {
+	slowtest.Mark(t)
+	for name, c := range map[string]struct {
+		kind    federation.Tables
+		reaches []int
+	}{
+		"three holders": {federation.Factored, []int{2, 3, 4}},
+		"two holders":   {federation.Factored, []int{3, 4}},
+		"whole tables":  {federation.Whole, []int{2, 3, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if c.kind == federation.Whole || len(c.reaches) <= federation.Faulty {
+				knownbug.Mark(t, "unnoticed-loss")
+			}
+			playQuiet(t, "", c.kind, 8, 2, func(w *testCluster) {
+				w.dealAgain(w.clients[:2]...)
+				w.unheard = func(sender *client, server int) bool {
+					return sender.number <= 2 && server != 1
+				}
+				w.drops = func(from, to int, m wire.Message) bool {
+					switch m.(type) {
+					case *wire.Batch, *wire.Fragment:
+						return to == 5 && from == 1
+					case *wire.Roots:
+						return to == 5 && !slices.Contains(c.reaches, from) && w.rounds[4].Closed.IsZero()
+					}
+					return false
+				}
 				w.leaveOut(func(client uint32) bool { return client <= 2 })
 				w.wantEveryone(8)
 			})

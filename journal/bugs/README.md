@@ -264,7 +264,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [825](bug-825-visit-after-a-change.md) | The first visit after a change of era was slow, and could leave no time to cancel |
 | [830, 831](bug-830-windows-wait-for-the-log.md) | Beside a faulty server, each window of a widening waited for the log. A slow peer was dialled again at every slice |
 | [790](bug-790-outage-seen-late.md) | A round could act on a block before the outage that it ended was counted |
-| [800](bug-800-restored-key.md) | A server that was rebuilt and then restored is a hidden fault for a long round (open) |
+| [800](bug-800-restored-key.md) | A server that was rebuilt and then restored is a hidden fault for a long round |
 | [850](bug-850-dash-as-text.md) | `post -` published a dash, and lost the text |
 | [851](bug-851-cancel-ignores-argument.md) | `post --cancel TEXT` erased every waiting post |
 | [852](bug-852-empty-flag.md) | An empty `--passphrase-file` made an unlocked folder |
@@ -299,10 +299,10 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [881](bug-881-desk-behind.md) | A desk that was behind did not say so |
 | [882](bug-882-desk-late-text.md) | A text that reached the desk late was never new |
 | [883](bug-883-desk-words.md) | The desk missed some words as they were written |
-| [885](bug-885-old-number.md) | A returning member makes its header with its old number (open) |
+| [885](bug-885-old-number.md) | A returning member makes its header with its old number |
 | [886](bug-886-forgotten-release.md) | "Send it again" was forgotten if the tab closed within a minute |
 | [887](bug-887-stopped-extension.md) | Lock left an extension's client stopped if its window closed |
-| [888](bug-888-unseen-fronts.md) | Status says "All is well" beside two peers whose fronts have failed (open) |
+| [888](bug-888-unseen-fronts.md) | Status says "All is well" beside two peers whose fronts have failed |
 | [890](bug-890-adrift-in-a-stall.md) | A client that was adrift was not told of its post during a stall |
 | [891](bug-891-lowered-guards-outlive-draft.md) | Guards that were lowered for one draft stayed off for the next |
 | [892](bug-892-ousted-client-removes-address.md) | A client that had lost its folder removed its successor's address |
@@ -366,4 +366,10 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1057](bug-1057-unreadable-outbox.md) | A bad sector in a running client's outbox lost its posts |
 | [1058](bug-1058-browser-damaged-changes.md) | In a browser, damage to the changes cost every saved post |
 | [1120](bug-1120-surge-starved-its-clients.md) | *surge* blamed the servers for clients whose own process stood still |
+| [1120](bug-1120-surge-starved-its-clients.md) | Two liars strand clients whose own process is short of CPU (open) |
 | [1121](bug-1121-liars-that-did-not-lie.md) | The drill's liars crashed, and one of their floods was refused unread |
+| [1080](bug-1080-upgrade-erased-a-log.md) | An upgrade erased a log that might be of another history |
+| [1081](bug-1081-restored-lifting.md) | A restored list lifted a mirror's later withholding |
+| [1082](bug-1082-roots-not-overwritten.md) | Nobody was told when old roots could not be overwritten |
+| [1083](bug-1083-qr-replaced-a-file.md) | `invite --qr` replaced a picture |
+| [1084](bug-1084-failed-withholding.md) | A withholding that failed ended a start, and `status` was silent |

@@ -53,11 +53,14 @@ func Assess(s *health.Status) Report {
 		r.advise("Some published rounds are damaged on this disk. The server is fetching them again. Check the disk.")
 	}
 	if s.KeyNotOverwritten {
-		r.advise("An old sealing key was deleted, but could NOT be overwritten, so it may be left on this disk. Move to a sound disk, wipe or destroy this one, and then delete data/keys-not-overwritten.")
+		r.advise("An old sealing key, or a file in data/roots, was deleted, but could NOT be overwritten, so it may be left on this disk. Move to a sound disk, wipe or destroy this one, and then delete data/keys-not-overwritten.")
 	}
 	if s.HTTPSProblem != "" {
 		r.advise("HTTPS has no new certificate, because %s. The server tries again by itself, or at once if you restart it.",
 			sanitize.Text(s.HTTPSProblem))
+	}
+	if s.WithheldFailure != "" {
+		r.advise("Withheld posts may still be served, since this server %s.", sanitize.Text(s.WithheldFailure))
 	}
 	if s.WithheldUnerased != "" {
 		r.advise("Texts that are not served are still on this disk, since %s.", sanitize.Text(s.WithheldUnerased))
@@ -177,6 +180,8 @@ func (r *Report) assessPeers() {
 			r.advise("Server %d (%s) runs, but does not answer at its address. It counts as faulty. Tell its operator.", p.Server, p.Name)
 		case p.ClientPortShut:
 			r.advise("Server %d (%s) runs, but its port for clients cannot be reached from here. Unless your own firewall is the cause, it counts as faulty. Tell its operator.", p.Server, p.Name)
+		case p.FrontsFailing:
+			r.advise("Server %d (%s) says that its fronts have failed or are full. It counts as faulty. Tell its operator.", p.Server, p.Name)
 		case r.lags(p):
 			r.advise("Server %d (%s) is behind. If it has not caught up in a few minutes, tell its operator.",
 				p.Server, p.Name)
@@ -226,6 +231,8 @@ func (r *Report) peerCondition(p health.PeerStatus) string {
 		words = append(words, "takes no calls")
 	} else if p.ClientPortShut {
 		words = append(words, "takes no clients")
+	} else if p.FrontsFailing {
+		words = append(words, "fronts failing")
 	} else if r.lags(p) {
 		words = append(words, "behind")
 	}

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/submission/fast"
@@ -26,8 +25,6 @@ const noteSuffix = "-not-overwritten"
 type Keyring struct {
 	dir string
 	era int
-
-	unnoted atomic.Bool // a key was not overwritten, and no note of that could be saved
 
 	mu   sync.RWMutex
 	keys []key // copy-on-write
@@ -71,22 +68,33 @@ func Open(dir string, era int) (*Keyring, error) {
 	return k, nil
 }
 
-// shred removes a key's file, even if it cannot be overwritten: the key is safer without a name.
-func (k *Keyring) shred(path string) error {
-	err := durable.ShredOrFail(path, func() error { return durable.Remove(path) })
+func (k *Keyring) shred(path string) error { return Shred(k.dir, path) }
+
+// Shred removes a secret's file, even if it cannot be overwritten: the secret is safer without a name.
+// The keyring in dir then reports that.
+func Shred(dir, path string) error {
+	return Note(dir, durable.ShredOrFail(path, func() error { return durable.Remove(path) }))
+}
+
+// unnoted has the keyrings' folders for which a note could not be saved.
+var unnoted sync.Map
+
+// Note turns [durable.ErrNotOverwritten] into a report by the keyring in dir. It returns any other error.
+func Note(dir string, err error) error {
 	if !errors.Is(err, durable.ErrNotOverwritten) {
 		return err
 	}
-	if durable.WriteFile(k.dir+noteSuffix, nil) != nil {
-		k.unnoted.Store(true)
+	if durable.WriteFile(dir+noteSuffix, nil) != nil {
+		unnoted.Store(dir, true)
 	}
 	return nil
 }
 
-// NotOverwritten reports whether an erased key may be left on the disk. That lasts until the operator deletes the note of it.
+// NotOverwritten reports whether an erased key or root may be left on the disk. That lasts until the operator deletes the note of it.
 func (k *Keyring) NotOverwritten() bool {
 	_, note, _ := durable.Lstat(k.dir + noteSuffix)
-	return note != durable.Absent || k.unnoted.Load()
+	_, unsaved := unnoted.Load(k.dir)
+	return note != durable.Absent || unsaved
 }
 
 func fileName(era int, serial uint64) string {
@@ -118,6 +126,23 @@ func (k *Keyring) Secret(public []byte) *submission.SealingSecret {
 		}
 	}
 	return nil
+}
+
+// GapAfter reports whether a secret is missing between that of a public key and the last one.
+func (k *Keyring) GapAfter(public []byte) bool {
+	keys := k.snapshot()
+	at := slices.IndexFunc(keys, func(key key) bool { return bytes.Equal(key.public, public) })
+	if at < 0 {
+		return true
+	}
+	first := keys[at].serial
+	last, later := first, uint64(0)
+	for _, key := range keys {
+		if key.serial > first && key.secret != nil {
+			last, later = max(last, key.serial), later+1
+		}
+	}
+	return later < last-first
 }
 
 // Public returns the public key with that serial number. If there is no such key, Public
