@@ -112,3 +112,14 @@ func TestAWebhookIsPatientAndMissesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestSavingAFailingWebhookAgainStillShowsItsProblem(t *testing.T) {
+	const address = "http://127.0.0.1/never-called" // no post matches
+	f := newFixture(t, "other")
+	must.Get(0, f.desk.site.Notebook.Change(func(c *notebook.Contents) error {
+		c.Searches = map[string]notebook.Search{"tip": {Webhook: address, Problem: "status 500"}}
+		return nil
+	}))
+	f.post("/search?q=tip", "do", "webhook", "webhook", address).is(200, "status 500")
+	f.post("/search?q=tip", "do", "webhook", "webhook", address+"2").is(200, "It is on")
+}

@@ -373,3 +373,8 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1082](bug-1082-roots-not-overwritten.md) | Nobody was told when old roots could not be overwritten |
 | [1083](bug-1083-qr-replaced-a-file.md) | `invite --qr` replaced a picture |
 | [1084](bug-1084-failed-withholding.md) | A withholding that failed ended a start, and `status` was silent |
+| [1130](bug-1130-front-removed-in-a-copy.md) | `front remove` in a copy of the home reported success |
+| [1131](bug-1131-door-clock-returned.md) | A clock that went back and returned reset the door's daily count |
+| [1132](bug-1132-false-stock.md) | `newsroom list` showed a stock that was never written |
+| [1133](bug-1133-webhook-said-on.md) | The desk called a failing webhook on |
+| [1134](bug-1134-newcomer-withhold.md) | A newcomer's `withhold` failed while its mirror was stopped |

@@ -24,3 +24,5 @@ No bytes. Two liars who dispute a right number cost a returning client two more 
 ## Test
 
 `TestAnExpiredMemberMakesNoHeaderOnAStalledEntrysWord` fails without the fix, for a stalled entry and for two liars. It shows the decision to build, and runs no round. The run with real servers was not repeated.
+
+`TestANewcomerMakesNoHeaderWithALyingEntrysNumber` shows the newcomer's case in the same way. It is marked `false-first-number`, and no fix has been built.

@@ -94,7 +94,9 @@ func (s server) changeSearch(r *http.Request, c *notebook.Contents) error {
 		if saved.Webhook == "" { // a corrected address gets what the wrong one missed
 			saved.Sent, saved.Unsent = archive.Place{Round: seen}, gaps
 		}
-		saved.Webhook, saved.Problem = address, ""
+		if address != saved.Webhook { // the same one goes on backing off
+			saved.Webhook, saved.Problem = address, ""
+		}
 	case "forget":
 		delete(c.Searches, typed(r))
 		return nil

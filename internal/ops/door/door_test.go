@@ -356,3 +356,15 @@ func TestTheBadgeLoadsNothingAndNamesNoArticle(t *testing.T) {
 		t.Error(badge)
 	}
 }
+
+func TestAClockThatGoesBackAndReturnsKeepsTheDaysCount(t *testing.T) {
+	now := time.Date(2030, 5, 5, 0, 10, 0, 0, time.UTC)
+	for _, back := range []time.Duration{time.Hour, 1000 * time.Hour} {
+		dir := t.TempDir()
+		must.Get(0, tally{Format: tallyFormat, Day: "2030-05-05", Today: 3}.at(now.Add(-back)).save(dir))
+		given := must.Get(loadTally(dir)).at(now)
+		if tomorrow := given.at(now.Add(24 * time.Hour)); given.Today != 3 || tomorrow.Today != 0 {
+			t.Errorf("after %v back, the count is %d, and %d the next day", back, given.Today, tomorrow.Today)
+		}
+	}
+}

@@ -23,6 +23,8 @@ type tally struct {
 	Day    string         `json:"day"` // in UTC
 	Today  int            `json:"today"`
 	Given  map[string]int `json:"given"` // how many entries of each stock, by its id
+
+	SetBackFrom string `json:"set_back_from,omitempty"` // a later day that Today counts for too
 }
 
 func loadTally(dir string) (tally, error) {
@@ -44,12 +46,14 @@ func (t tally) save(dir string) error {
 	return durable.WriteFile(filepath.Join(dir, tallyFile), append(must.Get(json.Marshal(t)), '\n'))
 }
 
-// at returns a copy of the tally for the day of now. A clock that is set back keeps the count.
+// at returns a copy of the tally for the day of now. A clock that is set back keeps the count, also when it returns.
 func (t tally) at(now time.Time) tally {
-	next := tally{t.Format, now.UTC().Format(time.DateOnly), t.Today, map[string]int{}}
+	next := tally{t.Format, now.UTC().Format(time.DateOnly), t.Today, map[string]int{}, t.SetBackFrom}
 	maps.Copy(next.Given, t.Given)
-	if next.Day > t.Day {
-		next.Today = 0
+	if next.Day < t.Day {
+		next.SetBackFrom = max(t.SetBackFrom, t.Day)
+	} else if next.Day > t.Day && next.Day != t.SetBackFrom {
+		next.Today, next.SetBackFrom = 0, ""
 	}
 	return next
 }

@@ -69,7 +69,12 @@ func RemoveFront(ctx context.Context, home, name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	status, err := StatusOf(ctx, home) // the server reads its list first
+	port, err := PrivatePortOf(home)
+	if err != nil {
+		return "", err
+	}
+	// The server reads its list first. One that runs from another folder counts too, since home may be a copy.
+	status, err := port.Status(ctx)
 	if err != nil {
 		return fmt.Sprintf("Removed %s. The server is not serving, and will refuse it.", name), nil
 	} else if slices.ContainsFunc(status.Fronts, func(f health.Front) bool { return f.Name == name }) {

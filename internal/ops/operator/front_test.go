@@ -2,7 +2,10 @@ package operator
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -124,5 +127,19 @@ func TestAdviceOnFronts(t *testing.T) {
 		if report.Print(&shown); !strings.Contains(shown.String(), want) || strings.Contains(shown.String(), "%!") {
 			t.Errorf("want %q:\n%s", want, &shown)
 		}
+	}
+}
+
+func TestRemovingAFrontInACopyOfTheHomeIsNoSuccess(t *testing.T) {
+	home, _ := homeWithFront(t)
+	status := healthy()
+	status.Version, status.Home, status.Fronts = 1, "another folder", []health.Front{{Name: "east"}}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(status) }))
+	defer server.Close()
+	path := filepath.Join(home, homedir.SettingsFile)
+	settings := strings.Replace(string(must.Get(os.ReadFile(path))), string(must.Get(PrivatePortOf(home))), server.Listener.Addr().String(), 1)
+	must.Get(0, os.WriteFile(path, []byte(settings), 0o600))
+	if said, err := RemoveFront(t.Context(), home, "east"); err == nil || !strings.Contains(err.Error(), "still has it") {
+		t.Errorf("it says %q, %v", said, err)
 	}
 }

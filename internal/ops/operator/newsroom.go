@@ -75,7 +75,8 @@ func Invite(home string, f *federation.Federation, from, count int) ([]*federati
 	if err != nil {
 		return nil, err
 	}
-	serials, err := reserveSerials(home, from, count, func(ledger.SerialRange) error { return nil })
+	nothing := func(ledger.SerialRange) error { return nil }
+	serials, err := reserveSerials(home, from, count, nothing, nothing)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +88,8 @@ func Invite(home string, f *federation.Federation, from, count int) ([]*federati
 }
 
 // reserveSerials picks serials as [Invite] says, and marks them as used unless prepare fails.
-func reserveSerials(home string, from, count int, prepare func(ledger.SerialRange) error) (serials ledger.SerialRange, err error) {
+// Then it calls use, while the folder is still locked.
+func reserveSerials(home string, from, count int, prepare, use func(ledger.SerialRange) error) (serials ledger.SerialRange, err error) {
 	unlock, err := durable.Lock(home)
 	if err != nil {
 		return serials, fmt.Errorf("cannot lock %s (%w): wait for any other invite to finish, and try again", home, err)
@@ -116,5 +118,5 @@ func reserveSerials(home string, from, count int, prepare func(ledger.SerialRang
 		return serials, fmt.Errorf("cannot record the serials (%w), so none was printed: check the disk and its permissions",
 			err)
 	}
-	return serials, nil
+	return serials, use(serials)
 }

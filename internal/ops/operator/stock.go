@@ -63,18 +63,17 @@ func MakeStock(ctx context.Context, f *federation.Federation, o StockOrder) (pat
 				return err
 			}
 		}
-		if err := door.Prepare(o.Out, f, card); err != nil {
-			return err
+		return door.Prepare(o.Out, f, card)
+	}, func(serials ledger.SerialRange) (err error) {
+		if path, err = door.WriteStock(o.Out, f, c.key, serials.First, o.Count); err != nil {
+			return fmt.Errorf("cannot write the stock (%w), and serials %d to %d are skipped: check the disk, and run this again",
+				err, serials.First, serials.Last)
 		}
-		return noteStock(o.Home, serials)
+		if err := noteStock(o.Home, serials); err != nil {
+			return fmt.Errorf("%s is written and can be used, but `lanternwall newsroom list` will not show it as a stock: %w", path, err)
+		}
+		return nil
 	})
-	if err != nil {
-		return "", serials, err
-	}
-	if path, err = door.WriteStock(o.Out, f, c.key, serials.First, o.Count); err != nil {
-		err = fmt.Errorf("cannot write the stock (%w), and serials %d to %d are skipped: check the disk, and run this again",
-			err, serials.First, serials.Last)
-	}
 	return path, serials, err
 }
 

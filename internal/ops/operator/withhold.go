@@ -188,7 +188,11 @@ func (h archiveHome) erased(place archive.Place, reason string) bool {
 }
 
 func (h archiveHome) applyList() error {
-	fed, err := federation.Load(filepath.Join(h.home, homedir.FederationFile))
+	file := filepath.Join(h.home, homedir.FederationFile)
+	if mirrors := filepath.Join(h.data, homedir.FederationFile); homedir.Missing(file) && !homedir.Missing(mirrors) {
+		file = mirrors // a newcomer has no other until `federation apply`
+	}
+	fed, err := federation.Load(file)
 	if err != nil {
 		return err
 	}

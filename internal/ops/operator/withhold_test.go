@@ -43,3 +43,13 @@ func TestWithholdBelievesOnlyTheDisk(t *testing.T) {
 	}
 	must.Get(Withhold(t.Context(), h.home, place, "why"))
 }
+
+// Until `federation apply`, only the mirror in a newcomer's data folder has the federation's file.
+func TestANewcomerWithholdsWhileItsMirrorIsStopped(t *testing.T) {
+	home := t.TempDir()
+	must.Get(0, os.Rename(stoppedMirror(t).home, filepath.Join(home, homedir.DataDir)))
+	must.Get(0, os.WriteFile(filepath.Join(home, homedir.SettingsFile), nil, 0o600))
+	if _, err := Withhold(t.Context(), home, archive.Place{Post: 1}, "why"); err != nil {
+		t.Error(err)
+	}
+}
