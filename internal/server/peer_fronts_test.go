@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -27,7 +28,7 @@ func TestStatusCountsPeersWhoseFrontsHaveFailed(t *testing.T) {
 	g.waitUntil("server 7 has every peer's report", func() bool {
 		return !slices.ContainsFunc(g.status(7).Peers, func(p health.PeerStatus) bool { return !p.Connected || p.Unheard || p.Starting })
 	})
-	g.waitUntil("it names both", func() bool { p := g.status(7).Peers; return len(p) > 1 && p[0].FrontsFailing && p[1].FrontsFailing })
+	g.waitUntil("it names both", func() bool { p := g.status(7).Peers; return len(p) > 1 && p[0].Faulty && p[1].Faulty })
 	for range 20 { // a peer that lags for a moment brings the same warning
 		if !g.advises(7, "no server to spare") {
 			status := g.status(7)
@@ -35,4 +36,18 @@ func TestStatusCountsPeersWhoseFrontsHaveFailed(t *testing.T) {
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
+}
+
+// Server 1 loses its sealing keys, and so is keyless until the open rounds have passed.
+func TestStatusCountsAPeerThatIsNotServing(t *testing.T) {
+	slowtest.Mark(t)
+	g := startCluster(t, federation.DefaultTables)
+	g.finishRound()
+	g.stop(1)
+	must.Get(0, os.RemoveAll(filepath.Join(g.dataDir(1), "keys")))
+	g.start(1)
+	const faulty = "says that it counts as faulty"
+	g.waitUntil("server 7 warns", func() bool { return g.status(1).State == health.Keyless && g.advises(7, faulty) })
+	g.waitUntil("server 1 has a key", func() bool { g.waitPublished(g.closeRound(), 1); return g.status(1).State == health.Serving })
+	g.waitUntil("the warning ends", func() bool { return !g.advises(7, faulty) })
 }

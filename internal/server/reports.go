@@ -34,11 +34,11 @@ func gapsOf(a *archive.Archive) (gaps health.MissingTexts) {
 	return gaps
 }
 
-// sendReport tells a peer which texts the archive lacks, which build this server runs, and whether it declines to vouch.
-func sendReport(conn wire.Conn, a *archive.Archive, declines bool) error {
+// sendReport tells a peer which texts the archive lacks, which build this server runs, and whether it counts as faulty.
+func sendReport(conn wire.Conn, a *archive.Archive, faulty bool) error {
 	gaps := gapsOf(a)
 	build := []byte(version.String())
-	m := &wire.Gaps{Version: build[:min(len(build), wire.MaxVersion)], Total: uint32(min(gaps.Total, math.MaxInt32)), Declines: declines}
+	m := &wire.Gaps{Version: build[:min(len(build), wire.MaxVersion)], Total: uint32(min(gaps.Total, math.MaxInt32)), Faulty: faulty}
 	for _, g := range gaps.Newest {
 		m.Newest = append(m.Newest, wire.Gap{Round: g.Round, Post: uint32(g.Post), Reason: []byte(g.Reason)})
 	}
@@ -55,7 +55,7 @@ type peerReports struct {
 	log      *replica.Log
 	replica  *replica.Replica
 	interval time.Duration
-	declines atomic.Bool  // this server's fronts keep it from vouching
+	faulty   atomic.Bool  // this server is
 	changes  atomic.Int64 // of that
 	latest   [federation.Size]struct {
 		mu     sync.Mutex
@@ -64,8 +64,8 @@ type peerReports struct {
 		logged int64 // see [peerReports.logged], when the peer was asked
 		fresh  bool
 
-		declines bool  // to vouch
-		told     int64 // how many of this server's changes the peer has heard of
+		faulty bool  // by its own word
+		told   int64 // how many of this server's changes the peer has heard of
 
 		asked, kept int // the numbers of the last request, and of the one that brought this report
 
@@ -84,10 +84,12 @@ func (r *peerReports) askedBy(server int, m *wire.WantGaps) {
 	}
 }
 
-// watchFronts notes whether this server declines to vouch, until ctx ends.
-func (r *peerReports) watchFronts(ctx context.Context, trouble func() string) {
+// watchSelf notes whether this server counts as faulty, until ctx ends.
+func (r *peerReports) watchSelf(ctx context.Context, checker *stateChecker, fronts func() string) {
 	for wait.Sleep(ctx, refreshInterval) {
-		if declines := trouble() != ""; r.declines.Swap(declines) != declines {
+		state, _ := checker.current()
+		well := state == health.Serving || state == health.Unconfirmed // which any busy server is for a moment
+		if faulty := !well || fronts() != ""; r.faulty.Swap(faulty) != faulty {
 			r.changes.Add(1)
 		}
 	}
@@ -146,7 +148,7 @@ func (r *peerReports) ask(ctx context.Context, from int) (answered bool) {
 		latest.mu.Lock()
 		latest.told = max(latest.told, changes)
 		if latest.unanswered = 0; number > latest.kept {
-			latest.declines = m.Declines
+			latest.faulty = m.Faulty
 			latest.gaps, latest.build, latest.logged, latest.fresh, latest.kept = gaps, string(m.Version), logged, true, number
 		}
 		latest.mu.Unlock()
@@ -171,6 +173,6 @@ func (r *peerReports) describe(p *health.PeerStatus) {
 	defer latest.mu.Unlock()
 	latest.fresh = latest.fresh && latest.logged == logged
 	p.MissingTexts, p.Build, p.Unheard = latest.gaps, latest.build, p.Connected && !latest.fresh
-	p.FrontsFailing = p.Connected && latest.declines
+	p.Faulty = p.Connected && latest.faulty
 	p.Deaf, p.NeverCalls = p.Connected && latest.unanswered > maxMissed, p.Connected && latest.unasked > maxMissed+1
 }

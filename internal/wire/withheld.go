@@ -15,7 +15,7 @@ func (m *WantTexts) serialize(c *coder.Coder) { c.Uint64(&m.Round) }
 
 // WantGaps asks a peer which texts it lacks. The reply is a Gaps.
 type WantGaps struct {
-	AskBack bool // the caller's own Gaps has changed in Declines
+	AskBack bool // the caller's own Gaps has changed in Faulty
 }
 
 func (*WantGaps) kind() kind                 { return 61 }
@@ -30,10 +30,10 @@ const MaxVersion = 64
 // Gaps lists the posts whose texts a server lacks, and says which build the server runs. Nothing is
 // verified: it is only shown to the peers' operators.
 type Gaps struct {
-	Version  []byte
-	Total    uint32
-	Newest   []Gap
-	Declines bool // to vouch, because of its fronts
+	Version []byte
+	Total   uint32
+	Newest  []Gap
+	Faulty  bool // by its own state, or that of its fronts
 }
 
 // A Gap is a post whose text the server lacks.
@@ -52,5 +52,5 @@ func (m *Gaps) serialize(c *coder.Coder) {
 		c.Uint32(&g.Post)
 		c.Bytes(&g.Reason, record.MaxReason)
 	})
-	c.Bool(&m.Declines)
+	c.Bool(&m.Faulty)
 }

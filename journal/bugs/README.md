@@ -378,3 +378,5 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1132](bug-1132-false-stock.md) | `newsroom list` showed a stock that was never written |
 | [1133](bug-1133-webhook-said-on.md) | The desk called a failing webhook on |
 | [1134](bug-1134-newcomer-withhold.md) | A newcomer's `withhold` failed while its mirror was stopped |
+| [1085](bug-1085-faulty-peers-unseen.md) | Status said "All is well" beside peers that were not serving |
+| [1086](bug-1086-standby-words.md) | A server that stood by gave false reasons |

@@ -40,6 +40,12 @@ func PrivatePortOf(home string) (PrivatePort, error) {
 // directClient ignores HTTP_PROXY: the private port is not for a proxy to see.
 var directClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 10 * time.Second}
 
+// A portRefusal is a server's reason for not doing as asked.
+type portRefusal struct {
+	error
+	home string // see [health.HomeHeader]
+}
+
 func (p PrivatePort) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
 	req, err := http.NewRequestWithContext(ctx, method, "http://"+string(p)+path, bytes.NewReader(body))
 	if err != nil {
@@ -59,7 +65,7 @@ func (p PrivatePort) call(ctx context.Context, method, path string, body []byte)
 	case len(body) > health.MaxStatus:
 		return nil, fmt.Errorf("the answer from %s is too long: check that it is this server's private port", p)
 	case resp.StatusCode == http.StatusConflict:
-		return nil, errors.New(said())
+		return nil, portRefusal{errors.New(said()), resp.Header.Get(health.HomeHeader)}
 	case resp.StatusCode == http.StatusInternalServerError:
 		return nil, fmt.Errorf("the server on %s could not make its answer (%s): report this as a bug", p, said())
 	case resp.StatusCode/100 != 2:
@@ -84,7 +90,12 @@ func StatusOf(ctx context.Context, home string) (*health.Status, error) {
 		return nil, err
 	}
 	status, err := p.Status(ctx)
-	if err == nil && status.Home != "" && status.Home != id {
+	refusal, _ := errors.AsType[portRefusal](err)
+	runsFrom := refusal.home
+	if err == nil {
+		runsFrom = status.Home
+	}
+	if runsFrom != "" && runsFrom != id {
 		return nil, fmt.Errorf("the server on %s runs from another folder than %s: stop it and start this one, or see its status with --address", p, home)
 	}
 	return status, err

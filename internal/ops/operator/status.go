@@ -180,11 +180,11 @@ func (r *Report) assessPeers() {
 			r.advise("Server %d (%s) runs, but does not answer at its address. It counts as faulty. Tell its operator.", p.Server, p.Name)
 		case p.ClientPortShut:
 			r.advise("Server %d (%s) runs, but its port for clients cannot be reached from here. Unless your own firewall is the cause, it counts as faulty. Tell its operator.", p.Server, p.Name)
-		case p.FrontsFailing:
-			r.advise("Server %d (%s) says that its fronts have failed or are full. It counts as faulty. Tell its operator.", p.Server, p.Name)
 		case r.lags(p):
 			r.advise("Server %d (%s) is behind. If it has not caught up in a few minutes, tell its operator.",
 				p.Server, p.Name)
+		case p.Faulty:
+			r.advise("Server %d (%s) says that it counts as faulty. If that lasts, ask its operator what `lanternwall status` says.", p.Server, p.Name)
 		}
 		if r.mayFetchFrom(p) {
 			r.advise("Server %d (%s) seems to have texts that this server is still fetching. Until that is done, it should not be rebuilt.",
@@ -231,10 +231,10 @@ func (r *Report) peerCondition(p health.PeerStatus) string {
 		words = append(words, "takes no calls")
 	} else if p.ClientPortShut {
 		words = append(words, "takes no clients")
-	} else if p.FrontsFailing {
-		words = append(words, "fronts failing")
 	} else if r.lags(p) {
 		words = append(words, "behind")
+	} else if p.Faulty {
+		words = append(words, "says it is faulty")
 	}
 	for _, lie := range p.Lies {
 		words = append(words, fmt.Sprintf("LIED: %s ×%d, last in round %d", lie.About, lie.Count, lie.Round))

@@ -201,7 +201,7 @@ type PeerStatus struct {
 	Deaf           bool         `json:"deaf,omitempty"`             // it is connected, but has not answered at its own address for some periods
 	NeverCalls     bool         `json:"never_calls,omitempty"`      // it is connected, but has not got through to this server's for as long
 	ClientPortShut bool         `json:"client_port_shut,omitempty"` // it is connected, but its port for clients takes no connection from here
-	FrontsFailing  bool         `json:"fronts_failing,omitempty"`   // it says that its fronts keep it from vouching
+	Faulty         bool         `json:"faulty,omitempty"`           // it says so itself, by its state or that of its fronts
 	OtherVersion   bool         `json:"other_version,omitempty"`    // it answers, but with another version of the protocol
 	Unheard        bool         `json:"unheard,omitempty"`          // it is connected, but has yet to say which texts it lacks at present
 	Height         int64        `json:"height"`
@@ -227,3 +227,6 @@ type MissingTexts struct {
 	Total  int           `json:"total"`
 	Newest []archive.Gap `json:"newest"`
 }
+
+// HomeHeader has [Status.Home] in the answer of a server that stands by, and so has no status.
+const HomeHeader = "Lanternwall-Home"
