@@ -380,3 +380,6 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1134](bug-1134-newcomer-withhold.md) | A newcomer's `withhold` failed while its mirror was stopped |
 | [1085](bug-1085-faulty-peers-unseen.md) | Status said "All is well" beside peers that were not serving |
 | [1086](bug-1086-standby-words.md) | A server that stood by gave false reasons |
+| [1087](bug-1087-old-undo.md) | An upgrade reverses cd2b45a's last undo (open) |
+| [1088](bug-1088-old-mirror-list.md) | The new `withhold` locks a mirror of cd2b45a out (open) |
+| [1089](bug-1089-front-half-closed.md) | A front answers 503 to a half-closed request (open) |

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
@@ -51,5 +52,27 @@ func TestANewcomerWithholdsWhileItsMirrorIsStopped(t *testing.T) {
 	must.Get(0, os.WriteFile(filepath.Join(home, homedir.SettingsFile), nil, 0o600))
 	if _, err := Withhold(t.Context(), home, archive.Place{Post: 1}, "why"); err != nil {
 		t.Error(err)
+	}
+}
+
+// cd2b45a lifts a withholding by deleting its entry, and its list has no version.
+func TestAnUndoByTheOldProgramOutlastsTheUpgrade(t *testing.T) {
+	knownbug.Mark(t, "old-undo")
+	h, place := stoppedMirror(t), archive.Place{Post: 1}
+	must.Get(Withhold(t.Context(), h.home, place, "why"))
+	must.Get(0, os.Remove(filepath.Join(h.archivePath(), "notices.toml")))
+	must.Get(0, os.WriteFile(h.listPath(), []byte("withheld = []\n"), 0o600))
+	if must.Get(0, h.applyList()); h.erased(place, "why") {
+		t.Error("the post is withheld again")
+	}
+}
+
+// No program of today has run in this folder, and cd2b45a refuses a list with a version.
+func TestWithholdLeavesAnOldMirrorAListThatItCanRead(t *testing.T) {
+	knownbug.Mark(t, "old-mirror-list")
+	h := stoppedMirror(t)
+	Withhold(t.Context(), h.home, archive.Place{Post: 1}, "why") // it may refuse
+	if list, _ := os.ReadFile(h.listPath()); strings.Contains(string(list), "version") {
+		t.Error("the list has a version")
 	}
 }
