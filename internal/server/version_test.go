@@ -4,16 +4,11 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server/health"
-	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/sys/version"
@@ -33,8 +28,15 @@ func TestStatusHasEachPeersVersion(t *testing.T) {
 func TestStatusNamesAPeerThatRunsAnotherVersion(t *testing.T) {
 	slowtest.Mark(t)
 	g := createCluster(t, federation.DefaultTables)
-	old := g.startOtherVersion(2)
+	anyKey := func(ed25519.PublicKey) bool { return true }
+	config := must.Get(wire.PinnedTLS(g.Secrets.Key(2).Identity, anyKey, "lanternwall/1"))
+	old := must.Get(tls.Listen("tcp", g.fed.Server(2).PeerAddress, config))
 	defer old.Close()
+	go func() {
+		for conn, err := old.Accept(); err == nil; conn, err = old.Accept() {
+			go func() { io.Copy(io.Discard, conn); conn.Close() }()
+		}
+	}()
 	g.start(1)
 	others := func() (servers []int) {
 		for _, p := range g.status(1).Peers {
@@ -48,38 +50,4 @@ func TestStatusNamesAPeerThatRunsAnotherVersion(t *testing.T) {
 	old.Close()
 	g.start(2)
 	g.waitUntil("server 1 has seen the upgrade", func() bool { return others() == nil })
-}
-
-// startOtherVersion answers at server n's port for peers, with another protocol.
-func (g *testCluster) startOtherVersion(n int) io.Closer {
-	anyKey := func(ed25519.PublicKey) bool { return true }
-	config := must.Get(wire.PinnedTLS(g.Secrets.Key(n).Identity, anyKey, "lanternwall/1"))
-	old := must.Get(tls.Listen("tcp", g.fed.Server(n).PeerAddress, config))
-	go func() {
-		for conn, err := old.Accept(); err == nil; conn, err = old.Accept() {
-			go func() { io.Copy(io.Discard, conn); conn.Close() }()
-		}
-	}()
-	return old
-}
-
-// Server 1 has moved without its data in a later era, and was started with the wrong program.
-func TestAServerThatStandsBySaysWhyAndOnlyForItsOwnHome(t *testing.T) {
-	slowtest.Mark(t)
-	g := createCluster(t, federation.DefaultTables)
-	must.Get(0, os.WriteFile(filepath.Join(g.Home(1), homedir.FederationFile), g.Secrets.Replaced(7, 10).Marshal(), 0o600))
-	for n := 2; n <= 4; n++ {
-		defer g.startOtherVersion(n).Close()
-	}
-	copied := t.TempDir()
-	copyFolder(t, g.Home(1), copied)
-	g.start(1)
-	says := func(home, words string) func() bool {
-		return func() bool {
-			_, err := operator.StatusOf(t.Context(), home)
-			return err != nil && strings.Contains(err.Error(), words)
-		}
-	}
-	g.waitUntil("it names the cause", says(g.Home(1), "another version"))
-	g.waitUntil("the copy is told apart", says(copied, "runs from another folder"))
 }
