@@ -140,6 +140,9 @@ func TestARestoredLiftingLiftsNoLaterWithholding(t *testing.T) {
 		if startWith(Entry{"a second order", 3}); damaged {
 			must.Get(0, os.WriteFile(filepath.Join(a.Dir(), "notices.toml"), []byte("?"), 0o600))
 		}
+		if !damaged { // the list is lost first
+			must.Get(0, errors.Join(os.Remove(path), NewKeeper(path).Apply(a)))
+		}
 		if startWith(Entry{Serial: 2}); a.Wanted() != nil {
 			t.Fatalf("the text is wanted back (damaged serials: %v)", damaged)
 		}

@@ -16,6 +16,9 @@ func serialsPath(a *archive.Archive) string { return filepath.Join(a.Dir(), "not
 func (k *Keeper) saveSerials() error {
 	serials := k.own.merged(k.logged)
 	maps.DeleteFunc(serials, func(_ archive.Place, e Entry) bool { return e.Reason == "" })
+	for place, e := range serials { // a list that was lost has forgotten its serials
+		serials[place] = Entry{e.Reason, max(e.Serial, k.serials[place].Serial)}
+	}
 	if maps.Equal(serials, k.serials) {
 		return nil
 	}

@@ -9,3 +9,5 @@ A model that wrote none of the code found it by reading. A test then showed it: 
 **Cost.** One more write for each change. If the file is unreadable, `--undo` must be repeated. If it is deleted, or the archive is restored too, nothing remembers the later withholding.
 
 **Test.** `TestARestoredLiftingLiftsNoLaterWithholding`.
+
+**What the first fix missed.** A second tester lost the list first, which set the saved serial to 0. A saved serial now never falls.
