@@ -173,3 +173,4 @@ A model that wrote none of them read the changes up to d9fc603f. Nobody has read
 | Three tests of status and of the engine wait for up to three minutes. The tests' client offers again after any late hang-up. `TestPrivacy` widens no rescue. A killed desk is not shown to become current | Left as they are |
 
 `TestAnOldEraSnapshotKeepsAllThatItHad` no longer wants a grown table to stay grown, since none grows.
+`TestServerWithoutItsKeyRepairsOnlyRoots` and `TestRestartedServerPassesOnlyWhatItTakesAgain` took any pass for one of a client's upload. Whole rounds now have contributions, so they look at the uploads' batches.

@@ -389,3 +389,20 @@ The testers of that commit, and of the fixes after it, left these leads. Unless 
 - Seen: a request that is under way when a front's link times out gets a closed connection, and not a 503.
 - `vote upgrade` cannot check an old server's folder, so the fence can land in a copy.
 - One server can tell of an enrolment or a carried motion a moment before another denies it (bug 1011).
+
+## At 043aab6b
+
+A model that wrote none of the code judged three runs with new seeds, without liars or whole tables. Nothing forked, and no post was doubled or silently lost. About 50 promises were not checked.
+
+| run | result |
+| --- | --- |
+| 24 faults within the budget, with real fronts | All 58 rounds were published. A front exited when its server was restored without `fronts.toml` |
+| 56 faults, with changes of era | **Halted** when six servers were killed while the seventh's seat changed hands. That is the wait at a start. In a smaller repeat, `resume` ended it |
+| Five or six lost disks | **Halted** in a stuck round. In a smaller repeat, a void ended it. Earlier, P28 broke: 41 s of 40 |
+
+It left these leads.
+
+- In that stuck round, the two servers that had opened it advised against the void that was the only way out.
+- In that wait, `status` also says that the change goes on by itself.
+- From reading: after three servers are rebuilt at once, a visitor may seal its only header to their lost keys.
+- From reading: a desk whose requests take over 4 s may never call itself current. One that lacks a text may export with no notice.

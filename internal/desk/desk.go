@@ -122,7 +122,12 @@ func Erase(dir string, place archive.Place) error {
 	if !index.Exists(filepath.Join(dir, indexDir)) {
 		return nil
 	}
-	x, err := index.Open(filepath.Join(dir, indexDir))
+	open := index.OpenAsItIs
+	if claim, err := durable.Hold(dir); err == nil { // so no desk is running
+		defer claim.Release()
+		open = index.Open
+	}
+	x, err := open(filepath.Join(dir, indexDir))
 	if err == nil {
 		err = errors.Join(x.Remove(place), x.Close())
 	}

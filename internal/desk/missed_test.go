@@ -22,6 +22,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/desk/notebook"
 	"github.com/lanternwall/lanternwall/internal/desk/query"
 	"github.com/lanternwall/lanternwall/internal/desk/site"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
@@ -157,4 +159,35 @@ func TestADamagedTextInTheIndexIsNoticed(t *testing.T) { flipIn(t, "HARBOUR") }
 
 func TestADamagedTermInTheIndexIsNoticed(t *testing.T) {
 	flipIn(t, "harbour")
+}
+
+// alter changes a file's bytes in place.
+func alter(path, from, to string) {
+	must.Get(0, os.WriteFile(path, bytes.ReplaceAll(must.Get(os.ReadFile(path)), []byte(from), []byte(to)), 0o600))
+}
+
+func TestADamagedTermInTheWriteAheadLogIsNoticed(t *testing.T) {
+	knownbug.Mark(t, "desk-damaged-log")
+	dir := t.TempDir()
+	x := must.Get(index.Open(dir))
+	defer x.Close()
+	must.Get(0, x.Add(index.Round{Texts: []string{"HARBOUR"}}))
+	alter(filepath.Join(dir, "index.db-wal"), "harbour", "harbous")
+	if hits, err := x.Search(t.Context(), index.Search{Query: must.Get(query.Parse("harbour")), Limit: 1}); len(hits) == 0 && err == nil {
+		t.Error("the search found nothing, and gave no error")
+	}
+}
+
+func TestErasingReplacesOnlyAStoppedDesksIndex(t *testing.T) {
+	dir := t.TempDir()
+	must.Get(0, must.Get(index.Open(filepath.Join(dir, indexDir))).Close())
+	alter(filepath.Join(dir, indexDir, "index.db"), "SQLite", "SQLitf")
+	running := must.Get(durable.Hold(dir))
+	if err := Erase(dir, archive.Place{Post: 1}); err == nil || !strings.Contains(err.Error(), "stop the desk") {
+		t.Errorf("beside a running desk: %v", err)
+	}
+	running.Release()
+	if err := Erase(dir, archive.Place{Post: 1}); err != nil {
+		t.Errorf("beside a stopped desk: %v", err)
+	}
 }

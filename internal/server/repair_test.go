@@ -285,8 +285,19 @@ func TestServerWithoutItsKeyRepairsOnlyRoots(t *testing.T) {
 	})
 	texts := g.saveTogether(4)
 	g.until7HasAll(&receipted)
-	if passers := submitted(g, func(ledger.Answers) bool { return true }); slices.Contains(passers, 7) {
-		t.Error("server 7 passed what it could not open")
+	uploads := map[[32]byte][]int{} // the places of each batch that are not contributions
+	submitted(g, func(e ledger.Roster) bool {
+		for place, item := range e.Items {
+			if _, is := submission.ContributorOf(item.Client); !is {
+				uploads[e.Hash(g.fed.ID(), 1)] = append(uploads[e.Hash(g.fed.ID(), 1)], place)
+			}
+		}
+		return false
+	})
+	passes := func(a ledger.Answer) bool { return slices.ContainsFunc(uploads[a.Batch], a.Passed.Has) }
+	passers := submitted(g, func(e ledger.Answers) bool { return slices.ContainsFunc(e.Answers, passes) })
+	if len(passers) < federation.Quorum || slices.Contains(passers, 7) {
+		t.Errorf("servers %v passed what server 7 could not open", passers)
 	}
 	g.stop(1, 2)
 	wantPosts(t, g.waitPublished(g.closeRound(), 7), texts...)

@@ -259,11 +259,12 @@ func TestRestartedServerPassesOnlyWhatItTakesAgain(t *testing.T) {
 	g := startCluster(t, federation.Whole)
 	s := g.enrol()
 	sub := s.build("sent twice", nil)
-	holders := func() []int { return submitted(g, func(ledger.Answers) bool { return true }) }
 	g.update(func() { g.holdBack = isAnswers })
 	g.waitServing(allServers...)
 	s.deliver(1, sub)
-	g.waitUntil("all hold it", func() bool { return len(holders()) == 7 })
+	g.waitUntil("all hold it", func() bool { return len(g.passers(sub)) == 7 })
+	places := g.placesOf(sub)
+	holders := func() []int { return g.passersAt(places) }
 	g.stop(allServers...)
 	g.update(func() { g.holdBack, g.heldBack, g.statements = nil, nil, nil })
 	g.start(allServers...)

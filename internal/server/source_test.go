@@ -225,8 +225,9 @@ func (g *testCluster) placesOf(sub *submission.Submission) map[[32]byte]int {
 }
 
 // passers returns the servers that have passed a submission.
-func (g *testCluster) passers(sub *submission.Submission) []int {
-	places := g.placesOf(sub)
+func (g *testCluster) passers(sub *submission.Submission) []int { return g.passersAt(g.placesOf(sub)) }
+
+func (g *testCluster) passersAt(places map[[32]byte]int) []int {
 	passes := func(a ledger.Answer) bool { place, ok := places[a.Batch]; return ok && a.Passed.Has(place) }
 	return submitted(g, func(e ledger.Answers) bool { return slices.ContainsFunc(e.Answers, passes) })
 }

@@ -365,21 +365,23 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1056](bug-1056-read-on-a-later-page.md) | "Mark as read" on a later page cleared posts that no page had shown |
 | [1057](bug-1057-unreadable-outbox.md) | A bad sector in a running client's outbox lost its posts |
 | [1058](bug-1058-browser-damaged-changes.md) | In a browser, damage to the changes cost every saved post |
-| [1120](bug-1120-surge-starved-its-clients.md) | *surge* blamed the servers for clients whose own process stood still |
-| [1120](bug-1120-surge-starved-its-clients.md) | Two liars strand clients whose own process is short of CPU (open) |
-| [1121](bug-1121-liars-that-did-not-lie.md) | The drill's liars crashed, and one of their floods was refused unread |
 | [1080](bug-1080-upgrade-erased-a-log.md) | An upgrade erased a log that might be of another history |
 | [1081](bug-1081-restored-lifting.md) | A restored list lifted a mirror's later withholding |
 | [1082](bug-1082-roots-not-overwritten.md) | Nobody was told when old roots could not be overwritten |
 | [1083](bug-1083-qr-replaced-a-file.md) | `invite --qr` replaced a picture |
 | [1084](bug-1084-failed-withholding.md) | A withholding that failed ended a start, and `status` was silent |
-| [1130](bug-1130-front-removed-in-a-copy.md) | `front remove` in a copy of the home reported success |
-| [1131](bug-1131-door-clock-returned.md) | A clock that went back and returned reset the door's daily count |
-| [1132](bug-1132-false-stock.md) | `newsroom list` showed a stock that was never written |
-| [1133](bug-1133-webhook-said-on.md) | The desk called a failing webhook on |
-| [1134](bug-1134-newcomer-withhold.md) | A newcomer's `withhold` failed while its mirror was stopped |
 | [1085](bug-1085-faulty-peers-unseen.md) | Status said "All is well" beside peers that were not serving |
 | [1086](bug-1086-standby-words.md) | A server that stood by gave false reasons |
 | [1087](bug-1087-old-undo.md) | An upgrade reverses cd2b45a's last undo (open) |
 | [1088](bug-1088-old-mirror-list.md) | The new `withhold` locks a mirror of cd2b45a out (open) |
 | [1089](bug-1089-front-half-closed.md) | A front answers 503 to a half-closed request (open) |
+| [1120](bug-1120-surge-starved-its-clients.md) | *surge* blamed the servers for clients whose own process stood still |
+| [1120](bug-1120-surge-starved-its-clients.md) | Two liars strand clients whose own process is short of CPU (open) |
+| [1121](bug-1121-liars-that-did-not-lie.md) | The drill's liars crashed, and one of their floods was refused unread |
+| [1122](bug-1122-index-replaced-under-a-desk.md) | `withhold` replaced a running desk's index |
+| [1123](bug-1123-damaged-write-ahead-log.md) | A flipped bit in the desk's write-ahead log hides posts (open) |
+| [1130](bug-1130-front-removed-in-a-copy.md) | `front remove` in a copy of the home reported success |
+| [1131](bug-1131-door-clock-returned.md) | A clock that went back and returned reset the door's daily count |
+| [1132](bug-1132-false-stock.md) | `newsroom list` showed a stock that was never written |
+| [1133](bug-1133-webhook-said-on.md) | The desk called a failing webhook on |
+| [1134](bug-1134-newcomer-withhold.md) | A newcomer's `withhold` failed while its mirror was stopped |

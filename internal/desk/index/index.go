@@ -55,10 +55,10 @@ var errFormat = errors.New("the index has another format")
 
 // Open opens the index in dir, which is its own. It starts an empty one in the place of one that it cannot read.
 func Open(dir string) (*Index, error) {
-	x, err := open(dir)
+	x, err := OpenAsItIs(dir)
 	if errors.Is(err, errFormat) || damaged(err) {
 		if err = durable.Remove(dir); err == nil {
-			x, err = open(dir)
+			x, err = OpenAsItIs(dir)
 		}
 	}
 	if err != nil {
@@ -78,7 +78,8 @@ func damaged(err error) bool {
 	return ok && (e.Code()&0xff == sqlite3.SQLITE_CORRUPT || e.Code() == sqlite3.SQLITE_NOTADB)
 }
 
-func open(dir string) (x *Index, err error) {
+// OpenAsItIs is [Open] for an index that a desk may be using. It replaces nothing.
+func OpenAsItIs(dir string) (x *Index, err error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
