@@ -174,3 +174,4 @@ A model that wrote none of them read the changes up to d9fc603f. Nobody has read
 
 `TestAnOldEraSnapshotKeepsAllThatItHad` no longer wants a grown table to stay grown, since none grows.
 `TestServerWithoutItsKeyRepairsOnlyRoots` and `TestRestartedServerPassesOnlyWhatItTakesAgain` took any pass for one of a client's upload. Whole rounds now have contributions, so they look at the uploads' batches.
+The simulation's checker panicked at four seeds of 11,600. A server may now be asked for a pending contribution's roots before any disk has its batch. That check waits for the batch, without which nothing is admitted.

@@ -403,6 +403,9 @@ A model that wrote none of the code judged three runs with new seeds, without li
 It left these leads.
 
 - In that stuck round, the two servers that had opened it advised against the void that was the only way out.
+- Seen twice, and not mended: started too soon in a home that an old server was moved to, the new program writes files, and says that it needs no help.
 - In that wait, `status` also says that the change goes on by itself.
 - From reading: after three servers are rebuilt at once, a visitor may seal its only header to their lost keys.
 - From reading: a desk whose requests take over 4 s may never call itself current. One that lacks a text may export with no notice.
+- Seen once, after bug 800's fix: a restored server said `serving` for a moment before it went on to `repairing`.
+- From reading: a server that starts with old data and an old `federation.toml` overwrites a later era's mark.

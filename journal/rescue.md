@@ -57,6 +57,7 @@ One run of each drill, on five cores of a busy machine: *jam-whole* took 0.46 s 
 ## What was tried
 
 - `simulation/rescue_test.go` plays jams, a flood, the cancelling pair, and a culprit whom only the table's audit finds. The random schedules take both routes.
+- A model that wrote none of it played jams and bursts beside two liars, and an upgrade, and found nothing. It did not try wipes inside a rescue, or long rounds. *Overfull-whole* had all 6,300 posts in their rounds.
 - *jam-whole* had all 300 posts in their rounds, with no retry.
 - A real federation of 77fa7de7 was upgraded just after two overfull rounds, with a grown table and a chance of 1 in 32. All 128 waiting posts came out, once each. That was one run, of a changed copy of the rehearsal.
 
@@ -64,4 +65,4 @@ One run of each drill, on five cores of a busy machine: *jam-whole* took 0.46 s 
 
 *overfull-whole* once missed its limit of 300 KB a client on a crowded host. Its table cannot have grown: the ceiling was the capacity.
 The figure is a mean that includes second uploads. A client makes one when its receipts take longer than a turn, which is 2.2 to 3 s there, and a few in a hundred use up the margin.
-That cause is inferred from the code, and was not reproduced. Second uploads are the defence against censors, so they stay. The drill now allows for a repeat only if it measured a client's receipts as that late.
+That cause is inferred from the code, and was not reproduced. Second uploads are the defence against censors, so they stay. An excess that late receipts explain is marked `short-of-cpu`.

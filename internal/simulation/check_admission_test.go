@@ -40,6 +40,7 @@ func (w *testCluster) noteBatch(round uint64, record []byte) {
 	b, err := w.format(round).Parse(int(record[0]), slices.Clone(record[1:]))
 	w.require(err == nil, "holding: a malformed batch is saved")
 	w.batches[b.Hash] = b
+	w.awaitingBatches = slices.DeleteFunc(w.awaitingBatches, func(check func() bool) bool { return check() })
 }
 
 // uploadAt returns the upload that an item has. It is nil for a contribution, and for what no client has made.
@@ -179,18 +180,28 @@ func (w *testCluster) checkReceipts(r *serverRun, round uint64, m *wire.Receipts
 // checkRootsSent checks that a peer is served only roots that the client dealt to it too, and public ends.
 func (w *testCluster) checkRootsSent(from, to int, request *wire.WantRoots, m *wire.Roots) {
 	for _, sent := range m.Dealings {
-		d := w.dealing(request.Dealings[sent.Place], sent.Dealing.First)
+		hash, first, round := request.Dealings[sent.Place], sent.Dealing.First, request.Round
 		var values submission.Roots
 		for i, pair := range submission.PairsOf(from) {
 			values[pair] = sent.Roots[i]
 		}
-		made := *d
-		made.Commit(request.Round, &values)
-		for _, pair := range submission.PairsOf(from) {
-			if pair.Has(to) {
-				made.Ends[pair] = values[pair]
+		check := func() (done bool) {
+			d := w.dealing(hash, first)
+			if d == nil {
+				return false // a pending contribution, whose batch is on no disk yet
 			}
-			w.require(made.Ends[pair] == d.Ends[pair], "repair: server %d serves server %d a root that is not its own", from, to)
+			made := *d
+			made.Commit(round, &values)
+			for _, pair := range submission.PairsOf(from) {
+				if pair.Has(to) {
+					made.Ends[pair] = values[pair]
+				}
+				w.require(made.Ends[pair] == d.Ends[pair], "repair: server %d serves server %d a root that is not its own", from, to)
+			}
+			return true
+		}
+		if !check() {
+			w.awaitingBatches = append(w.awaitingBatches, check)
 		}
 	}
 }
