@@ -23,7 +23,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/desk/query"
 	"github.com/lanternwall/lanternwall/internal/desk/site"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
@@ -167,7 +166,6 @@ func alter(path, from, to string) {
 }
 
 func TestADamagedTermInTheWriteAheadLogIsNoticed(t *testing.T) {
-	knownbug.Mark(t, "desk-damaged-log")
 	dir := t.TempDir()
 	x := must.Get(index.Open(dir))
 	defer x.Close()

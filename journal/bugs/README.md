@@ -379,7 +379,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1120](bug-1120-surge-starved-its-clients.md) | Two liars strand clients whose own process is short of CPU (open) |
 | [1121](bug-1121-liars-that-did-not-lie.md) | The drill's liars crashed, and one of their floods was refused unread |
 | [1122](bug-1122-index-replaced-under-a-desk.md) | `withhold` replaced a running desk's index |
-| [1123](bug-1123-damaged-write-ahead-log.md) | A flipped bit in the desk's write-ahead log hides posts (open) |
+| [1123](bug-1123-damaged-write-ahead-log.md) | A flipped bit in the desk's write-ahead log hid posts |
 | [1130](bug-1130-front-removed-in-a-copy.md) | `front remove` in a copy of the home reported success |
 | [1131](bug-1131-door-clock-returned.md) | A clock that went back and returned reset the door's daily count |
 | [1132](bug-1132-false-stock.md) | `newsroom list` showed a stock that was never written |

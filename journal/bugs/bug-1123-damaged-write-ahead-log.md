@@ -1,9 +1,14 @@
-# A flipped bit in the desk's write-ahead log hides posts (open)
+# A flipped bit in the desk's write-ahead log hid posts
 
 **Found by** a model that tested [bug 880](bug-880-desk-index-flip.md)'s fix. A search lost all nine of its posts, with status 200, also after a restart.
 
-**Cause.** Pages get their checksums only as they reach the main file. The newest are read from the log unchecked, and a damaged one is then given a right checksum.
+**Cause.** Pages get their checksums only as they reach the main file. The newest were read from the log unchecked, and a damaged one was then given a right checksum.
+After a crash, SQLite also takes damage for the log's end. It then lays the log's older pages over newer ones in the main file.
 
-**To try.** A sum cannot be added as a page enters the log, since SQLite has by then made the frame's own. Check those at each read, or keep the sums in memory. No fix has been tried.
+**Fix.** Every read of the log checks the sum that SQLite wrote for that frame. A search that meets a bad frame fails, and nothing copies it. A start that meets one makes the index again.
+We could not add a sum of our own, since SQLite has made the frame's by the time it writes the page.
 
-**Test.** `TestADamagedTermInTheWriteAheadLogIsNoticed`, marked `desk-damaged-log`.
+**Cost.** Three small reads and one sum for each page read from the log, which we did not time. A write now stays in memory until it commits, or else its sums would be made only then.
+A desk that is killed in the middle of writing a frame makes its index again. The format is unchanged.
+
+**Tests.** `TestADamagedTermInTheWriteAheadLogIsNoticed`, `TestADamagedPageOfTheLogNeverReachesTheMainFile` and `TestADamagedLogIsNotReplayedInPartAfterACrash` each failed without the fix.

@@ -8,6 +8,6 @@
 
 The driver's own way to add a layer of files has no shared write-ahead log, and no locks between processes, which `withhold` needs. So we wrap SQLite's layer, with package `unsafe`. That rests on how the driver stores functions. If that changes, no index opens, and every test of the desk fails.
 
-**Cost.** Four bytes a page, and one checksum for each read or write, which we did not time. The index has a new format, so each desk makes it again once. A damaged index is not rebuilt unasked. The write-ahead log has only SQLite's own checksums, which are read at a start.
+**Cost.** Four bytes a page, and one checksum for each read or write, which we did not time. The index has a new format, so each desk makes it again once. A damaged index is not rebuilt unasked. The write-ahead log is [checked too](bug-1123-damaged-write-ahead-log.md).
 
 **Tests.** `TestADamagedTermInTheIndexIsNoticed` failed before the fix. `TestNoDamagedPageHidesAPost` damages each page in turn.

@@ -76,22 +76,28 @@ var checkedFiles = sync.OnceValue(func() string {
 	return name
 })
 
-// checkedMethods has the methods that stand in for each set of SQLite's own.
+// checkedMethods has the methods that stand in for each set of SQLite's own, for each kind of file.
 var checkedMethods sync.Map
 
 func openChecked(tls *libc.TLS, vfs, name, file uintptr, flags int32, outFlags uintptr) int32 {
 	code := cast[openFunc](cast[*layer[sqlite3.Tsqlite3_vfs]](vfs).inner.FxOpen)(tls, vfs, name, file, flags, outFlags)
-	if code != sqlite3.SQLITE_OK || flags&sqlite3.SQLITE_OPEN_MAIN_DB == 0 {
+	kind := flags & (sqlite3.SQLITE_OPEN_MAIN_DB | sqlite3.SQLITE_OPEN_WAL)
+	if code != sqlite3.SQLITE_OK || kind == 0 {
 		return code
 	}
 	f := cast[*sqlite3.Tsqlite3_file](file)
-	methods, known := checkedMethods.Load(f.FpMethods)
+	key := [2]uintptr{f.FpMethods, uintptr(kind)}
+	methods, known := checkedMethods.Load(key)
 	if !known {
 		inner := *cast[*sqlite3.Tsqlite3_io_methods](f.FpMethods)
 		outer := inner
-		outer.FxRead, outer.FxWrite = cast[uintptr, transferFunc](readChecked), cast[uintptr, transferFunc](writeChecked)
-		outer.FxDeviceCharacteristics = cast[uintptr, traitsFunc](wholePagesOnly)
-		methods, _ = checkedMethods.LoadOrStore(f.FpMethods, permanent(tls, layer[sqlite3.Tsqlite3_io_methods]{outer, inner}))
+		if kind == sqlite3.SQLITE_OPEN_WAL {
+			outer.FxRead = cast[uintptr, transferFunc](readLogChecked)
+		} else {
+			outer.FxRead, outer.FxWrite = cast[uintptr, transferFunc](readChecked), cast[uintptr, transferFunc](writeChecked)
+			outer.FxDeviceCharacteristics = cast[uintptr, traitsFunc](wholePagesOnly)
+		}
+		methods, _ = checkedMethods.LoadOrStore(key, permanent(tls, layer[sqlite3.Tsqlite3_io_methods]{outer, inner}))
 	}
 	f.FpMethods = methods.(uintptr)
 	return code

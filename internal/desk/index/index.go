@@ -89,7 +89,7 @@ func OpenAsItIs(dir string) (x *Index, err error) {
 	}
 	name := "file:" + url.PathEscape(path) + "?vfs=" + checkedFiles() + "&_pragma=busy_timeout(30000)"
 	x = new(Index)
-	x.writer, err = sql.Open("sqlite", name+"&_txlock=immediate&_pragma=journal_mode(wal)&_pragma=synchronous(normal)"+
+	x.writer, err = sql.Open("sqlite", name+"&_txlock=immediate&_pragma=journal_mode(wal)&_pragma=synchronous(normal)&_pragma=cache_spill(off)"+
 		"&_pragma=secure_delete(on)&_pragma=temp_store(memory)&_pragma=cache_size(-98304)&_pragma=journal_size_limit(67108864)")
 	if err != nil {
 		return nil, err
