@@ -145,11 +145,18 @@ func (s factoredDriver) oracle(p *roundResult) oracle {
 		}
 		return open(productStep(n), func(i int) []byte { return reveals[i][n].ProductShare() })
 	}
-	if keepOwn(sheet); p.record.Outcome != record.Published {
+	last := sheet
+	if keepOwn(sheet); p.voidedAt != nil {
+		last = *p.voidedAt
+	} else if p.record.Outcome != record.Published {
 		return f
+	} else if p.record.Count > privacyWidensAbove && s.fed.Tables == federation.Factored {
+		last = sheets
 	}
-	if reveal(sheet); p.record.Count > privacyWidensAbove && s.fed.Tables == federation.Factored {
+	if reveal(sheet); last >= slice {
 		public = reveal(slice)
+	}
+	if last == sheets {
 		for _, w := range widenings {
 			w.Add(0, public)
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
@@ -110,6 +111,8 @@ func (s *privacyHarness) runAll(t *testing.T) {
 				}
 			},
 			done: func(r *roundResult) bool { return r.record.Outcome == record.Voided && r.withheld > 0 }})
+	} else {
+		s.voidAfterVerdicts()
 	}
 
 	s.stopClients()
@@ -117,6 +120,17 @@ func (s *privacyHarness) runAll(t *testing.T) {
 	t.Run("seeds", s.checkSeeds)
 	t.Run("shares", s.checkShares)
 	t.Run("texts", s.checkTexts)
+}
+
+// voidAfterVerdicts has only the traitors hear a product share: that of the sheet, and then those of a widening.
+func (s *privacyHarness) voidAfterVerdicts() {
+	for _, reveal := range []int{sheet, slice, sheets} {
+		s.runScenario(scenario{name: "a round voided at the reveal of its " + revealNames[reveal], posters: 8, stuckAt: &reveal,
+			done: func(r *roundResult) bool { return r.record.Outcome == record.Voided && r.withheld > privacyWidensAbove }})
+	}
+	for range 3 {
+		s.runScenario(scenario{name: "a round after those", posters: 8, done: func(r *roundResult) bool { return r.published > 0 }})
+	}
 }
 
 // A privacyHarness is a cluster with two traitors, a crowd of real clients, and a recording.
@@ -140,6 +154,7 @@ type scenario struct {
 	holdBack  func(ledger.Signed) bool // further statements to keep from the log
 	attack    func()
 	audited   func(round uint64) // runs while the votes are kept from the log
+	stuckAt   *int               // the reveal whose product shares no honest server hears, until the round is voided
 	done      func(*roundResult) bool
 }
 
@@ -234,7 +249,7 @@ func (s *privacyHarness) runScenario(sc scenario) {
 	}
 	s.waitUntil("the scenario has had its effect: "+sc.name, func() bool {
 		for _, c := range s.crowd[:max(sc.posters, s.fed.Capacity)] {
-			if len(c.Waiting()) < 2 {
+			if len(slices.DeleteFunc(c.Waiting(), func(w client.Waiting) bool { return w.Kept != 0 })) < 2 {
 				s.posts++
 				must.Get(c.Post(fmt.Sprint("secret number ", s.posts)))
 			}
@@ -281,13 +296,42 @@ func (s *privacyHarness) runRound(sc scenario) *roundResult {
 		s.awaitVotes(number, honest...)
 	}
 	buckets := s.findBuckets(number)
+	s.deafTo(sc.stuckAt)
 	if sc.audited != nil {
 		sc.audited(number)
 	}
 	s.update(func() { s.holdBack = func(e ledger.Signed) bool { return !isVote(e) && holdBackFrom(number+1)(e) } })
-	r := s.conclude(terms, buckets, s.waitPublished(number))
+	if sc.stuckAt != nil {
+		s.voidIfStuck(number)
+	}
+	r := s.conclude(terms, buckets, s.waitPublished(number), sc.stuckAt)
 	s.copyDisks()
 	return r
+}
+
+// deafTo keeps the product shares of a reveal, if there is one, from the honest servers.
+func (s *privacyHarness) deafTo(reveal *int) {
+	s.update(func() {
+		s.intercept = func(_, to int, m wire.Message) wire.Message {
+			if p, ok := m.(*wire.Product); ok && reveal != nil && int(p.Reveal) >= *reveal && slices.Contains(honest, to) {
+				return nil
+			}
+			return m
+		}
+	})
+}
+
+// voidIfStuck casts five votes, as operators can once a widening has stood still for long.
+// It leaves alone a round that ends by itself, as one does that has too few posts to be widened.
+func (s *privacyHarness) voidIfStuck(number uint64) {
+	s.waitUntil("the round has ended, or is stuck", func() bool {
+		return !slices.ContainsFunc(s.status(1).Rounds, func(r health.RoundStatus) bool { return r.Number == number && r.Stage != health.Stuck })
+	})
+	for _, n := range honest {
+		var submit func([]byte)
+		s.update(func() { submit = s.submitters[n] })
+		submit(ledger.Sign(s.fed, s.Secrets.Key(n), ledger.VoidVote{Round: number}))
+	}
 }
 
 // A roundResult is what really happened in a round.
@@ -297,9 +341,11 @@ type roundResult struct {
 	record       *record.Round
 	buckets      [][]*recordedUpload // with nil for each contribution
 	participants []*recordedUpload
+	voidedAt     *int // the last reveal that was begun, if the round was voided after its verdict
 
 	posts               []record.Post // that honest clients sent to it
 	published, withheld int           // of those that were admitted
+	exposed             []record.Post // those withheld by a void after the verdict
 }
 
 // admitted returns the clients' submissions, in order.
@@ -313,8 +359,11 @@ func (p *roundResult) has(client uint32) bool {
 
 func isMalformed(u *recordedUpload) bool { return u.malformed }
 
-func (s *privacyHarness) conclude(terms record.Terms, buckets [][]*recordedUpload, result *record.Round) *roundResult {
+func (s *privacyHarness) conclude(terms record.Terms, buckets [][]*recordedUpload, result *record.Round, stuckAt *int) *roundResult {
 	p := &roundResult{terms: terms, record: result, buckets: buckets}
+	if result.Outcome == record.Voided {
+		p.voidedAt = stuckAt
+	}
 	p.participants = slices.DeleteFunc(p.admitted(), isMalformed)
 	for _, u := range s.uploadsTo(result.Number) {
 		posts := s.kind.read(terms, u, s.unseal(u))
@@ -326,6 +375,9 @@ func (s *privacyHarness) conclude(terms record.Terms, buckets [][]*recordedUploa
 			p.published++
 		} else if p.has(u.Header.Client) {
 			p.withheld++
+			if p.voidedAt != nil {
+				p.exposed = append(p.exposed, posts[0])
+			}
 		}
 	}
 	p.oracle, s.rounds[result.Number] = s.kind.oracle(p), p

@@ -399,7 +399,8 @@ func (r *recording) checkShares(t *testing.T) {
 	}
 }
 
-// checkTexts: whatever text the traitors can work out in a round, that round published.
+// checkTexts: whatever text the traitors can work out in a round, that round published. If it was
+// voided after its verdict, no later round may get the text, since two crowds would narrow down its sender.
 func (r *recording) checkTexts(t *testing.T) {
 	known, read, withheld := r.knownSeeds(r.uploads), 0, 0
 	for number, round := range r.rounds {
@@ -419,7 +420,13 @@ func (r *recording) checkTexts(t *testing.T) {
 			posts[post] = true
 		}
 		for _, post := range round.posts {
-			if posts[post] && !round.record.Has(post) {
+			if slices.Contains(round.exposed, post) {
+				for later, other := range r.rounds {
+					if later > number && slices.ContainsFunc(other.posts, func(p record.Post) bool { return p.Text == post.Text }) {
+						t.Errorf("round %d was voided after its verdict, yet %q was sent to round %d", number, post.Text, later)
+					}
+				}
+			} else if posts[post] && !round.record.Has(post) {
 				t.Errorf("round %d (%v) did not publish %q, yet the traitors can read it", number, round.record.Outcome, post.Text)
 			} else if posts[post] {
 				read++
