@@ -16,34 +16,32 @@ func keptOut(t *testing.T) { knownbug.MarkShown(t, "short-period") }
 // time, so the bug may show only now and then. Every other rule stays in force.
 type mark struct {
 	rule string
+	only string // words that the violation must have
 	bug  func(*testing.T)
 }
 
 // marks are by the drill's name.
 var marks = map[string]mark{
 	// Two servers censor or flood, at a period under 10 s.
-	"treason":        {"nobody_shut_out", keptOut},
-	"traitors":       {"nobody_shut_out", keptOut},
-	"traitors-whole": {"nobody_shut_out", keptOut},
-	"medley":         {"nobody_shut_out", keptOut},
-	"floods":         {"nobody_shut_out", keptOut},
-	"exhaust":        {"nobody_shut_out", keptOut},
+	"treason":        {"nobody_shut_out", check.Unreached, keptOut},
+	"traitors":       {"nobody_shut_out", check.Unreached, keptOut},
+	"traitors-whole": {"nobody_shut_out", check.Unreached, keptOut},
+	"medley":         {"nobody_shut_out", check.Unreached, keptOut},
+	"floods":         {"nobody_shut_out", check.Unreached, keptOut},
+	"exhaust":        {"nobody_shut_out", check.Unreached, keptOut},
 
 	// Two servers lie in widened rounds, at a period of 10 s. Every client then dials two more servers at once.
-	"surge":    {"nobody_shut_out", keptOut},
-	"widening": {"nobody_shut_out", keptOut},
+	"surge":    {"nobody_shut_out", check.Stranded, keptOut},
+	"widening": {"nobody_shut_out", check.Stranded, keptOut},
 
 	// Servers are paused or cut off, at such a period. A silent server costs a client as much time as a censor does.
-	"sleeper":       {"nobody_shut_out", keptOut},
-	"crashes":       {"nobody_shut_out", keptOut},
-	"crashes-whole": {"nobody_shut_out", keptOut},
+	"sleeper":       {"nobody_shut_out", check.Unreached, keptOut},
+	"crashes":       {"nobody_shut_out", check.Unreached, keptOut},
+	"crashes-whole": {"nobody_shut_out", check.Unreached, keptOut},
 
 	// Servers with little CPU to spare work off the backlog of a restart.
-	"starve-restart": {"nobody_shut_out", func(t *testing.T) { knownbug.MarkShown(t, "thin-after-restart") }},
+	"starve-restart": {"nobody_shut_out", "", func(t *testing.T) { knownbug.MarkShown(t, "thin-after-restart") }},
 }
-
-// strands lists the drills whose mark covers only violations that have [check.Stranded].
-var strands = []string{"surge", "widening"}
 
 // judge fails a drill for each violation, unless the drill has a mark for that rule.
 func judge(t *testing.T, drill string, violations []string) {
@@ -62,8 +60,7 @@ func judge(t *testing.T, drill string, violations []string) {
 
 func sortOut(drill string, violations []string) (known, others []string) {
 	for _, violation := range violations {
-		covered := !slices.Contains(strands, drill) || strings.Contains(violation, check.Stranded)
-		if m, marked := marks[drill]; marked && covered && check.Breaks(violation, m.rule) {
+		if m, marked := marks[drill]; marked && strings.Contains(violation, m.only) && check.Breaks(violation, m.rule) {
 			known = append(known, violation)
 		} else {
 			others = append(others, violation)
@@ -82,7 +79,7 @@ func TestSprint(t *testing.T) {
 func TestAMarkCoversOneRuleOfOneDrill(t *testing.T) {
 	for drill, m := range marks {
 		violations := []string{"progress: " + check.Stranded + " (" + m.rule + ")", "progress: b (no_thin_round)"}
-		if known, _ := sortOut(drill, []string{"progress: a (" + m.rule + ")"}); len(known) == 0 != slices.Contains(strands, drill) {
+		if known, _ := sortOut(drill, []string{"progress: a (" + m.rule + ")"}); len(known) > 0 != (drill == "starve-restart") {
 			t.Errorf("of a violation with another cause, the mark of %s covers %q", drill, known)
 		}
 		if known, others := sortOut(drill, violations); !slices.Equal(known, violations[:1]) || !slices.Equal(others, violations[1:]) {

@@ -55,8 +55,8 @@ Of the arithmetic's tests and the ledger's tests of hashes it mostly compared na
 | test | how | what would restore it |
 | --- | --- | --- |
 | The workload `widening` | It was changed after its first run failed. The reason given fits the code: a liar tells a former colluder the truth, and the checker wants that one to name it. But the restarts now come beside a dead server, and not a liar. So no restarted process meets false shares. Only the simulation has that. | Restored as *widening-liar*, outside CI. [The checker was wrong](bugs/bug-1121-liars-that-did-not-lie.md). |
-| `TestASlowSubscriberKeepsNoPublishedRoundInMemory` | The reply fell from 2 MB to 0.5 MB, and is read in a minute, so the first round's can end by itself. Twenty pinned replies are 10 MB, under the limit of 20 MiB. The feed is too short to block. | A larger share, and a run that fails without the hang-up. We ran it without: it passes, also when read at 3 KiB a second. The feed keeps `TestAReplyThatIsNotReadOutlivesItsRoundByOnlyAPeriod`. |
-| `TestPrivacy` | With factored tables it no longer voids a round. The old case cannot occur, but a void after the verdict can. | Void a factored round after its verdict, and one in its widening. |
+| `TestASlowSubscriberKeepsNoPublishedRoundInMemory` | The reply fell from 2 MB to 0.5 MB, and is read in a minute, so the first round's can end by itself. Twenty pinned replies are 10 MB, under the limit of 20 MiB. The feed is too short to block. | [Restored](#restored-after-6a51bb91). |
+| `TestPrivacy` | With factored tables it no longer voids a round. The old case cannot occur, but a void after the verdict can. | [Restored](#restored-after-6a51bb91). |
 | The scenario of copied folders | It was new. It failed, was changed, and was [taken out](scenarios.md) with the cause unknown. | [Restored](bugs/bug-955-copies-starve-a-post.md). |
 | `TestTheLargestRoundCanPassBetweenServers` | It is new, and shows less than its name. It pays the limiter, but a real fetch has only 20 s. | [That limit is gone](bugs/bug-560-large-catch-up.md). |
 
@@ -146,7 +146,7 @@ An export now fails while its desk is behind ([bug 881](bugs/bug-881-desk-behind
 
 ## Changed for the rescue of whole tables
 
-The author of [the rescue](rescue.md) wrote this list. Nobody else has checked it yet.
+The author of [the rescue](rescue.md) wrote this list. [A second reader](#a-second-reading-of-the-changes-after-043aab6b) checked it, and compared most deleted tests only by name.
 
 | test | change |
 | --- | --- |
@@ -157,7 +157,16 @@ The author of [the rescue](rescue.md) wrote this list. Nobody else has checked i
 | `TestOverfull`, `TestTrapJammedTextStaysClosed`, `TestPrivacy/whole` | They demand a rescue. `TestTrapNoTextBeforeTheVerdict` now has a table that decodes |
 | `TestTrapElementOfQInABody`, `TestDamagedRecordDoesNotTakeLaterOnesWithIt`, `until7HasAll` | They allow for contributions, in the next round too |
 | The drills' checker, *jam-whole*, *overfull-whole*, *quiet-whole* | They excuse no overfull round and no unrecovered post |
-| `uploadAtCapacity` | **Weaker when receipts are late.** It allows up to two repeats for each client that waited 2 s or more. Otherwise the limit is as before |
+
+| deleted | replaced by |
+| --- | --- |
+| The three `TestJammers…`, `TestTheRecordCountsEveryPostThatAJamCatches` | `TestJammersKeepNoPostOutOfAWholeTable`, `TestNoVerdictOnAWholeTableLeavesPostsOut`, *jam-whole* |
+| `TestColludersCannotCountWaitingPostsByOverfillingAWholeTable` | `TestColludersCannotAbortAWholeTableByOverfillingIt` |
+| `TestByDefaultPostsTakeTurnsInATide`, `TestChanceIsExact`, `TestTrapChanceIsThatRoundsOwn`, `TestTrapSpammersCannotDriveTheChanceToNothing`, `TestJamGrowsTheTable`, `TestOnlyACleanlyCarriedBurstIsIgnored`, `TestOverfullWorkload`, `TestSteadyLoadKeepsTheTable`, `TestTableGrowsOnlyForALastingBurstAndReturns` | `TestNoLoadGrowsATableBeyondItsCapacityOrMakesPostsTakeTurns` |
+| `TestQuietWorkload` | `TestAQuietTableShrinksAndGrowsBackAtOnce` |
+| `TestTheSenderOfAJammedPostIsToldSo` | `TestWhatSettlesARound` |
+| `TestADoorToWholeTablesWarnsOfJamming`, `TestEachFounderAcceptsThatWholeTablesCanBeJammed`, `TestOnlyAYesAcceptsWholeTables` | Nothing, since those warnings are gone |
+| `TestTermsReport` | Nothing |
 
 ## A second reading of the changes after 043aab6b
 
@@ -175,3 +184,12 @@ A model that wrote none of them read the changes up to d9fc603f. Nobody has read
 `TestAnOldEraSnapshotKeepsAllThatItHad` no longer wants a grown table to stay grown, since none grows.
 `TestServerWithoutItsKeyRepairsOnlyRoots` and `TestRestartedServerPassesOnlyWhatItTakesAgain` took any pass for one of a client's upload. Whole rounds now have contributions, so they look at the uploads' batches.
 The simulation's checker panicked at four seeds of 11,600. A server may now be asked for a pending contribution's roots before any disk has its batch. That check waits for the batch, without which nothing is admitted.
+
+## Restored after 6a51bb91
+
+| test | change |
+| --- | --- |
+| `TestPrivacy` | It voids a factored round at each of its three reveals, of which only the traitors hear the product shares. No share of a later reveal may leave, and no text of those rounds may be sent again. Our first version compared whole posts, whose nonces differ, and passed with the outbox's rule removed |
+| `TestASlowSubscriberKeepsNoPublishedRoundInMemory` | It passed with both hang-ups removed, and with the round left unemptied. A share now goes in one piece, and each must be cut short, which fails without the hang-ups. Its rate, rounds and limits are unchanged. Its check of the heap still shows little, since twenty shares are under the limit |
+| The drills' marks for `nobody_shut_out` | Nine covered the whole rule. They now cover only clients that sent no well server an upload in time. *starve-restart* keeps the whole rule, since `thin-after-restart` may leave out others |
+| The drills' operators and owners | Each word is recorded, and the new rule `needed_word` demands faults that explain it. It checks what a wait needs, and not that every such wait was unavoidable |

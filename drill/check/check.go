@@ -60,6 +60,7 @@ var rules = []rule{
 	{Progress, "nobody_shut_out", (*checker).nobodyShutOut},
 	{Progress, "no_starvation", (*checker).noStarvation},
 	{Progress, "visits_admitted", (*checker).visitsAdmitted},
+	{Progress, "needed_word", (*checker).neededWord},
 	{Progress, "stalls", (*checker).stalls},
 	{Progress, "no_crash", (*checker).noCrash},
 
@@ -105,7 +106,7 @@ type checker struct {
 // History returns one sentence for each way in which a history, given in order of
 // time, breaks a promise. Each has the form "promise: what happened (rule)".
 //
-// Without the run's measurements, fresh_answers, no_starvation, no_crash, true_crowd and the rules of [Naming]
+// Without the run's measurements, fresh_answers, no_starvation, needed_word, no_crash, true_crowd and the rules of [Naming]
 // find nothing, and nobody_shut_out can only estimate how many clients dropped out.
 func History(w *workload.Workload, events []history.Event, measurements []history.Measurement) []string {
 	index := history.NewIndex(events)

@@ -127,6 +127,11 @@ func (s *scenario) fault(kind string, from, to float64, servers ...int) {
 		history.Event{Event: history.Fault, T: to, Servers: servers, Kind: kind, State: "off"})
 }
 
+// resume has server 1 take its operator's word.
+func (s *scenario) resume(at float64, cause string) {
+	s.measurements = append(s.measurements, history.Measurement{T: at, Resumed: &history.Resumed{Server: 1, Cause: cause, Asked: at}})
+}
+
 // pauseAfter makes every round from n on come so many seconds later.
 func (s *scenario) pauseAfter(n uint64, seconds float64) {
 	for ; n <= lastRound; n++ {
@@ -341,6 +346,15 @@ var violationCases = []violationCase{
 	}},
 	{"nobody_shut_out", "without 1 clients", func(s *scenario) { s.participants(5, 9) }},
 	{"nobody_shut_out", "without 1 clients", func(s *scenario) { s.fault("censor", 0, 999, 1, 2); s.participants(5, 9) }},
+	{"needed_word", "(missing)", func(s *scenario) { s.fault("kill", 10, 20, 1, 2, 3, 4, 5, 6, 7); s.resume(80, "missing") }},
+	{"needed_word", "(missing)", func(s *scenario) { s.fault("kill", 91, 92, 1); s.fault("kill", 91, 999, 2, 3); s.resume(93, "missing") }},
+	{"needed_word", "(lost)", func(s *scenario) { s.fault("wipe", 91, 92, 1, 2, 3, 4); s.resume(93, "lost") }},
+	{"needed_word", "(votes)", func(s *scenario) { s.fault("wipe", 91, 92, 1, 2); s.resume(93, "votes") }},
+	{"needed_word", "(votes)", func(s *scenario) { s.fault("kill", 91, 92, 1, 2, 3); s.resume(93, "votes") }},
+	{"needed_word", "(snapshot)", func(s *scenario) { s.fault("kill", 10, 92, 1); s.resume(93, "snapshot") }},
+	{"needed_word", "post 0 waited for its owner", func(s *scenario) {
+		s.measurements = append(s.measurements, history.Measurement{T: 93, Resent: &history.Resent{Post: 0}})
+	}},
 	{"no_starvation", "four rounds in a row", func(s *scenario) { s.miss(4, 5, 6, 7) }},
 	{"no_starvation", "while a server censored", func(s *scenario) {
 		s.w.PeriodS = 30
@@ -586,6 +600,22 @@ func TestValidHistories(t *testing.T) {
 			s.fault("kill", 25, 999, 1)
 			s.replace(1, 5)
 			s.fault("kill", 65, 999, 2, 3)
+		},
+		"a word beside a missing server": func(s *scenario) {
+			s.fault("kill", 91.2, 92, 1, 2, 3, 4, 5, 6)
+			s.fault("kill", 91.2, 999, 7)
+			s.resume(93, "missing")
+		},
+		"a word after five lost disks": func(s *scenario) {
+			s.fault("wipe", 91.2, 92, 1, 2, 3, 4, 5)
+			s.resume(93, "lost")
+			s.resume(93, "votes")
+		},
+		"a liar that its colluder does not name": func(s *scenario) {
+			s.w.Faults = append(s.w.Faults, workload.Fault{Kind: "lie", Servers: []int{5, 7}, Period: 12}) // after the run
+			s.fault("lie", 40, 59, 5)
+			s.name(52, 5, 1, 2, 3, 4, 6)
+			s.name(52, 0, 7)
 		},
 		"three liars":           func(s *scenario) { s.fault("lie", 0, 999, 1, 2, 3) },
 		"a fault after the run": func(s *scenario) { s.planKill(12, 0) },

@@ -62,8 +62,28 @@ func (c *checker) starvedOut(r history.Event) (clients int) {
 	return clients
 }
 
-// Stranded is in a violation of nobody_shut_out if [checker.stranded] accounts for all who are missing.
-const Stranded = "reached only hostile servers, and whose swarm then ran late"
+// A violation of nobody_shut_out has these words if [checker.unreached] or [checker.stranded] accounts for all who are missing.
+const (
+	Unreached = "sent no well server an upload in time"
+	Stranded  = Unreached + ": they reached only hostile ones, and their swarm then ran late"
+)
+
+// unreached returns how many clients had sent a whole upload to no well server by a round's deadline.
+func (c *checker) unreached(r history.Event) (clients int) {
+	unwell := c.Faulty(c.windowStart(r)-RecoveryGrace, r.Closed)
+	counts := func(s history.Sending) bool { return s.T < deadline(r) && !slices.Contains(unwell, s.Server) }
+	for _, m := range c.measurements {
+		if m.Uploads == nil || m.Uploads.Round != r.Round {
+			continue
+		}
+		for _, client := range m.Uploads.Missed {
+			if !slices.ContainsFunc(m.Uploads.InVain[client], counts) {
+				clients++
+			}
+		}
+	}
+	return clients
+}
 
 // stranded returns how many clients reached only hostile servers by a round's deadline, and had yet to dial
 // the next when their own process was short of a processor. That explains their absence, but does not excuse it.

@@ -100,8 +100,10 @@ func (c *checker) nobodyShutOut() {
 	for _, r := range c.wholeRounds() {
 		uploads, _ := c.uploads(r.Round)
 		starved := c.starvedOut(r)
-		if n := c.expected(r) - starved - r.Participants; n > c.stranded(r) {
+		if n := c.expected(r) - starved - r.Participants; n > max(c.unreached(r)-starved, c.stranded(r)) {
 			c.fail("round %d was published without %d clients that kept trying", r.Round, n)
+		} else if n > c.stranded(r) {
+			c.fail("round %d was published without %d clients that "+Unreached, r.Round, n)
 		} else if n > 0 {
 			c.fail("round %d was published without %d clients that "+Stranded, r.Round, n)
 		} else if n := len(uploads.Missed) - starved; n > 0 && c.faultless(r) && !c.excused(c.windowStart(r), r.T) {

@@ -161,6 +161,20 @@ type Measurement struct {
 	Swarm   *SwarmSample  `json:"swarm,omitempty"`
 	Uploads *Uploads      `json:"uploads,omitempty"`
 	Answer  *Answer       `json:"answer,omitempty"`
+	Resumed *Resumed      `json:"resumed,omitempty"`
+	Resent  *Resent       `json:"resent,omitempty"`
+}
+
+// Resumed records that a waiting server took its operator's word.
+type Resumed struct {
+	Server int     `json:"server"`
+	Cause  string  `json:"cause"` // of the wait, as its status had it
+	Asked  float64 `json:"asked"` // when that status was read, in Unix seconds
+}
+
+// Resent records an owner's word for a post that was kept, since its client had missed many rounds.
+type Resent struct {
+	Post int `json:"post"`
 }
 
 // An Answer is what a server said when it was asked for the newest round.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/run"
 	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/federation"
@@ -25,14 +26,17 @@ func (k *keeper) giveWord(ctx context.Context, timeline *run.Timeline) {
 		})
 	}
 	for err == nil && wait.Sleep(ctx, time.Second) {
-		holder := k.holder()
+		holder, asked := k.holder(), history.Now()
 		s, _ := operator.PrivatePort(holder.private).Status(ctx)
 		if s == nil || s.Waiting == nil || slices.ContainsFunc(s.Waiting.Missing, well) {
 			continue
 		}
 		// A server that has lost its votes is needed only while two others are out.
-		if s.Waiting.Cause != health.WaitsForVotes || len(s.Waiting.Missing) >= federation.Faulty {
-			operator.Resume(ctx, holder.home, health.NewestRound(timeline.NextRound())) // refused while either is behind
+		if s.Waiting.Cause == health.WaitsForVotes && len(s.Waiting.Missing) < federation.Faulty {
+			continue
+		}
+		if _, err := operator.Resume(ctx, holder.home, health.NewestRound(timeline.NextRound())); err == nil { // refused while either is behind
+			k.recorder.Measure(history.Measurement{Resumed: &history.Resumed{Server: k.number, Cause: string(s.Waiting.Cause), Asked: asked}})
 		}
 	}
 }

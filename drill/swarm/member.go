@@ -148,6 +148,9 @@ var postEvents = map[client.Kind]string{
 func (m *member) onEvent(e client.Event) {
 	if e.Kind == client.Kept && e.Reason == client.Missed { // a drill's members want every post out
 		m.client.Load().SendAgain(e.Post)
+		m.mu.Lock()
+		m.swarm.recorder.Measure(history.Measurement{Resent: &history.Resent{Post: m.posts[e.Post]}})
+		m.mu.Unlock()
 		if e.Round != 0 {
 			e.Kind = client.Retry
 		}
