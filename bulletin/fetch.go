@@ -146,6 +146,7 @@ func (r *Reader) get(ctx context.Context, base, path string, read bodyReader) ([
 		return nil, 0, err
 	}
 	defer response.Body.Close()
+	defer context.AfterFunc(ctx, func() { response.Body.Close() })() // after a 101, the transport no longer heeds ctx
 	if response.StatusCode == http.StatusOK {
 		// All the sources may be sending at once, and then each has only its share of the line.
 		body, began := watchedBody{response.Body, timer, time.Duration(r.sources) * requestTimeout}, time.Now()

@@ -3,10 +3,13 @@ package bulletin_test
 import (
 	"compress/gzip"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
@@ -55,4 +58,26 @@ func TestAReaderRefusesARoundThatDoesNotParse(t *testing.T) {
 	if _, err := r.Round(t.Context(), 0); err == nil {
 		t.Error("it was taken")
 	}
+}
+
+// After a 101, net/http hands over the connection itself, which no context ends.
+func TestAReplyThatSwitchesProtocolsEndsLikeAnyOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, liar := net.Pipe()
+		defer liar.Close()
+		r := bulletin.NewReader(federationtest.New(federationtest.Options{}).Federation, "http://liar.example")
+		r.Transport = transport(func(*http.Request) (*http.Response, error) {
+			return &http.Response{StatusCode: http.StatusSwitchingProtocols, Body: conn}, nil
+		})
+		failed := make(chan error, 1)
+		go func() { _, err := r.Latest(t.Context()); failed <- err }()
+		select {
+		case err := <-failed:
+			if err == nil {
+				t.Error("the reader has a round")
+			}
+		case <-time.After(time.Hour):
+			t.Error("the reader still waits")
+		}
+	})
 }

@@ -107,6 +107,7 @@ func fetch(ctx context.Context, dial wire.DialFunc, url string) []byte {
 		return nil
 	}
 	defer response.Body.Close()
+	defer context.AfterFunc(ctx, func() { response.Body.Close() })() // after a 101, the transport no longer heeds ctx
 	file, _ := io.ReadAll(response.Body)
 	return file
 }

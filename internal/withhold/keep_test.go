@@ -129,7 +129,7 @@ func TestAHeadingInTwoSpellingsIsRefused(t *testing.T) {
 // A post is withheld, let back and withheld again. The list is then restored from between the last two.
 func TestARestoredLiftingLiftsNoLaterWithholding(t *testing.T) {
 	secrets, place := federationtest.New(federationtest.Options{}), archive.Place{Post: 1}
-	for _, damaged := range []bool{false, true} {
+	for _, before := range []string{"nothing", "damaged serials", "a lost list"} {
 		a, path := must.Get(archive.Open(t.TempDir(), secrets.Federation)), filepath.Join(t.TempDir(), File)
 		defer a.Close()
 		must.Get(0, a.Append(recordtest.New(secrets).Publish("a text")))
@@ -137,14 +137,14 @@ func TestARestoredLiftingLiftsNoLaterWithholding(t *testing.T) {
 			k := NewKeeper(path)
 			must.Get(0, errors.Join(Save(path, List{place: e}), k.Apply(a), k.saveLearnt()))
 		}
-		if startWith(Entry{"a second order", 3}); damaged {
+		if startWith(Entry{"a second order", 3}); before == "damaged serials" {
 			must.Get(0, os.WriteFile(filepath.Join(a.Dir(), "notices.toml"), []byte("?"), 0o600))
 		}
-		if !damaged { // the list is lost first
+		if before == "a lost list" {
 			must.Get(0, errors.Join(os.Remove(path), NewKeeper(path).Apply(a)))
 		}
 		if startWith(Entry{Serial: 2}); a.Wanted() != nil {
-			t.Fatalf("the text is wanted back (damaged serials: %v)", damaged)
+			t.Fatalf("the text is wanted back, after %s", before)
 		}
 		mended := must.Get(Load(path))[place]
 		if startWith(Entry{Serial: mended.Serial + 1}); mended.Reason == "" || a.Wanted() == nil {

@@ -385,3 +385,4 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1132](bug-1132-false-stock.md) | `newsroom list` showed a stock that was never written |
 | [1133](bug-1133-webhook-said-on.md) | The desk called a failing webhook on |
 | [1134](bug-1134-newcomer-withhold.md) | A newcomer's `withhold` failed while its mirror was stopped |
+| [1280](bug-1280-switching-protocols.md) | One liar stopped readers and mirrors for good, with a 101 |
