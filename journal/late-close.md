@@ -76,6 +76,8 @@ Play the first row first. If a round is thin, restore the swamped server's immed
 
 ## `lost-at-new-era`
 
+This part [has been built](bugs/bug-906-lost-at-new-era.md).
+
 Let the mark say "entered this era, and signed nothing". In `datadir.enterEra`, after erasing and before writing the era's file, remove `progress.votes`. Then sync a mark with the new era's ID, and a prevote at height 0 as its step.
 Do both only with a valid permit, and an intact mark of an earlier era. Restored data must never lower a mark.
 

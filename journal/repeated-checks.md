@@ -408,4 +408,3 @@ It left these leads.
 - From reading: after three servers are rebuilt at once, a visitor may seal its only header to their lost keys.
 - From reading: a desk whose requests take over 4 s may never call itself current. One that lacks a text may export with no notice.
 - Seen once, after bug 800's fix: a restored server said `serving` for a moment before it went on to `repairing`.
-- From reading: a server that starts with old data and an old `federation.toml` overwrites a later era's mark.

@@ -170,6 +170,9 @@ func (c *chain) load() error {
 	if err := c.progress.load(c.state.LastBlockHeight, from == nil); err != nil {
 		return fmt.Errorf("cannot read the mark of this server's progress: %w", err)
 	}
+	if c.progress.ofUnknown {
+		c.progress.lost.Store(true)
+	}
 	// A file that is cut short looks like an append that never finished. Only the mark can tell.
 	if signed := c.progress.newest().signed; !c.progress.lost.Load() && signed.height > c.state.LastBlockHeight &&
 		c.wal.lastSigned().before(signed) {

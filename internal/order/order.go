@@ -97,6 +97,7 @@ type Config struct {
 	Now    func() time.Time           // for votes' timestamps; default: time.Now
 
 	// Earlier are the IDs of the logs that Dir has held before this one. A segment of such a log counts as damage.
+	// With the Mark of any other log, which may be a later one, the Log writes and signs nothing.
 	Earlier [][32]byte
 
 	// Permit is a file that is there only if this server has never signed in this log. Without it,
@@ -249,6 +250,11 @@ func New(cfg Config, app App) (*Log, error) {
 func (l *Log) Run(ctx context.Context) error {
 	if err := l.chain.load(); err != nil {
 		return err
+	}
+	if l.chain.progress.ofUnknown { // any block or vote would overwrite all that shows what it has signed there
+		l.setErr(errUnknownLog)
+		<-ctx.Done()
+		return nil
 	}
 	l.pool.committed(l.chain.head().height, nil)
 	defer l.chain.disk.finishDraft()

@@ -30,6 +30,8 @@ type progress struct {
 
 	marked     [2]mark // the file's two slots
 	permitUsed bool
+	// ofEarlier and ofUnknown say that the file is the mark of one of Config.Earlier, or of some other log.
+	ofEarlier, ofUnknown bool
 }
 
 // The mark has two slots, each in a sector of its own. The older is overwritten, so a power cut
@@ -70,20 +72,15 @@ func (p *progress) reached() int64 { return p.newest().height }
 
 // load works out whether votes are lost. The folder reaches the given height.
 func (p *progress) load(height int64, empty bool) error {
-	b, state, err := durable.Read(p.cfg.Mark)
-	if err != nil && !durable.Lost(err) { // writing it again would forget how far the server has got
+	markDamaged, hasPermit, err := p.read()
+	if err != nil {
 		return err
 	}
-	markDamaged := !p.parseMark(b) && state != durable.Absent
 	if markDamaged {
 		p.cfg.Logger.Warn("the mark of this server's progress is damaged, and will be written again: check the disk",
 			"where", p.cfg.Mark)
 	}
-	permit, state, err := durable.Read(p.cfg.Permit)
-	if err != nil {
-		return err
-	}
-	permitted := state == durable.Present && height == 0 && (p.cfg.Permits == nil || p.cfg.Permits(permit))
+	permitted := hasPermit && height == 0
 	p.forgotten = math.MaxInt64
 	if !permitted && (empty || HasLostVotes(p.cfg.Dir)) || markDamaged || p.reached() > height {
 		p.lost.Store(true)
@@ -91,17 +88,46 @@ func (p *progress) load(height int64, empty bool) error {
 	return nil
 }
 
-// parseMark reports whether the mark is intact. The mark of another log counts as absent.
+// read reads the mark and the permit.
+func (p *progress) read() (markDamaged, hasPermit bool, err error) {
+	b, state, err := durable.Read(p.cfg.Mark)
+	if err != nil && !durable.Lost(err) { // writing it again would forget how far the server has got
+		return false, false, err
+	}
+	markDamaged = !p.parseMark(b) && state != durable.Absent
+	permit, state, err := durable.Read(p.cfg.Permit)
+	return markDamaged, state == durable.Present && (p.cfg.Permits == nil || p.cfg.Permits(permit)), err
+}
+
+// parseMark reports whether the mark is intact. The mark of another log gives no height and no step.
 func (p *progress) parseMark(b []byte) (intact bool) {
-	if len(b) == slotSpacing+slotSize {
-		for i := range p.marked {
-			id, m, sound := parseSlot(b[i*slotSpacing:][:slotSize])
-			if intact = intact || sound; sound && id == p.cfg.ID {
-				p.marked[i] = m
-			}
+	if len(b) != slotSpacing+slotSize {
+		return false
+	}
+	for i := range p.marked {
+		id, m, sound := parseSlot(b[i*slotSpacing:][:slotSize])
+		switch intact = intact || sound; {
+		case !sound:
+		case id == p.cfg.ID:
+			p.marked[i] = m
+		case slices.Contains(p.cfg.Earlier, id):
+			p.ofEarlier = true
+		default:
+			p.ofUnknown = true
 		}
 	}
 	return intact
+}
+
+// MarkEntered marks that a server has come from an earlier log, and has signed nothing in this one, if its permit and
+// its mark both show that. The fact then outlives the permit's folder. It must not be called while the Log runs.
+func MarkEntered(cfg Config) error {
+	p := progress{cfg: &cfg}
+	_, hasPermit, err := p.read()
+	if !hasPermit || !p.ofEarlier {
+		return err
+	}
+	return p.raise(mark{signed: step{kind: cmtproto.PrevoteType}}) // no block has the height 0
 }
 
 // saveLoss must succeed before anything else is written to a folder that has lost votes.

@@ -112,14 +112,23 @@ func (w *wal) saveVote(v *types.Vote, locked *types.PartSet, counted []*types.Vo
 		records = append(records, b.partRecords()...)
 		w.slack += int(before.ByteSize())
 	}
-	return w.append(append(records, voteRecord(v, ownID)...))
+	return w.saveStep(slotOf(v).step, append(records, voteRecord(v, ownID)...))
 }
 
 // saveProposal is saveVote for a proposal. Its block is not kept: losing that costs one round.
 func (w *wal) saveProposal(p *cmtproto.Proposal, counted []*types.Vote) error {
 	b := w.ballot(p.Height)
 	b.addProposal(p)
-	return w.append(append(b.addCounted(counted), proposalRecord(p)...))
+	return w.saveStep(step{p.Height, p.Round, 0}, append(b.addCounted(counted), proposalRecord(p)...))
+}
+
+// saveStep saves the records of a step, which are already in the ballots. The files stay in the order of their
+// steps, even if the server has gone back a block. The mark has only the highest, and must show any cut.
+func (w *wal) saveStep(at step, records []byte) error {
+	if at.before(w.lastSigned()) {
+		return w.rewrite(w.decided)
+	}
+	return w.append(records)
 }
 
 // addCounted adds peers' votes, and returns the records of those that are new. The engine replaces

@@ -314,7 +314,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [903](bug-903-permit-for-any-key.md) | A backup, unpacked over a new home, began a second bulletin |
 | [904](bug-904-old-sealing-keys.md) | An earlier era's sealing keys could be used again |
 | [905](bug-905-unchecked-erasure.md) | Nobody was told when a sealing key could not be overwritten |
-| [906](bug-906-lost-at-new-era.md) | A server that loses its data as an era begins waits for the word (open) |
+| [906](bug-906-lost-at-new-era.md) | A server that lost its data as an era began waited for the word |
 | [920](bug-920-unreadable-apart.md) | A file with the wrong owner was replaced by a copy that lacked a text |
 | [921](bug-921-unreadable-record.md) | One read error erased a round's record |
 | [922](bug-922-archive-moved-while-running.md) | A server went on writing to deleted files |
@@ -386,3 +386,5 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1133](bug-1133-webhook-said-on.md) | The desk called a failing webhook on |
 | [1134](bug-1134-newcomer-withhold.md) | A newcomer's `withhold` failed while its mirror was stopped |
 | [1280](bug-1280-switching-protocols.md) | One liar stopped readers and mirrors for good, with a 101 |
+| [1200](bug-1200-step-below-the-mark.md) | A server could sign a step twice after two losses in one block |
+| [1201](bug-1201-later-mark-overwritten.md) | Old data and an old federation file overwrote a later era's mark |

@@ -1,22 +1,13 @@
-# A server that loses its data as an era begins waits for the word
+# A server that lost its data as an era began waited for the word
 
-Not mended: `lost-at-new-era`.
+**Found by** a model that wrote none of the code. It stopped two real servers, had the other five change the rules, and erased one's `data` as it entered the new era. That one waited for lost votes, though it had cast none. Nothing was lost.
 
-## How it showed
+**Cause.** The mark named the old era until the first vote of the new one, so it counted as absent. The only other proof of having signed nothing was the permit, which is in `data`.
 
-A model that wrote none of the code stopped two real servers, had the other five change the rules, and erased one's `data` as it entered the new era. It waited for lost votes, though it had cast none. Nothing was lost.
+**Fix.** With a valid permit on disk, and an intact mark of an earlier era, the server marks "entered, and signed nothing". [The design](../late-close.md#lost-at-new-era) is built with its review's three changes, one of which is [bug 1201](bug-1201-later-mark-overwritten.md).
+The mark is written at each start, after the data folder is opened, and not while the era is entered. So a crash needs no case of its own, and an upgrade is covered too.
 
-## Cause
+**Cost.** One more write in each era. A home that is copied just then, and restored without its data after a vote on block 1, can sign twice. That risk is taken at every other height too.
+A server still waits if it loses its data before that write, or if block 1 is decided without it and a peer then stops.
 
-The mark names the old era until the first vote of the new one, so it counts as absent. The only other proof of having signed nothing is the permit, which is in `data`.
-
-## Why it is open
-
-Any fix lets a server sign where it may not today, so it needs a hostile review first.
-
-A home whose mark ends the old era could count as "signed nothing" while the new log has no block. But a copy of the home from that moment has the same bytes, after the server has voted on block 1, and that block can be undecided for hours.
-Today's rule takes the same risk for a copy from the last block of any log. The mark would have to be rewritten on entering the era, and only by a server that gets a permit.
-
-## Test
-
-`TestADiskThatIsLostAsAnEraBeginsNeedsNoWord`, which is marked.
+**Tests.** `TestADiskThatIsLostAsAnEraBeginsNeedsNoWord` failed before the fix. `TestWhenAMarkSaysThatALogIsEntered` has restored data, each kind of mark and permit, and a loss after one vote.
