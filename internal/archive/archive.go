@@ -8,7 +8,7 @@
 // do not grow with the number of rounds, and opening reads only the newest round. check.go reads the rest.
 //
 // The exceptions are a round from which a post is withheld, in withheld.go, and one that has been
-// mended, in damage.go.
+// mended, in damage.go. A third, small file names the newest era: see era.go.
 package archive
 
 import (
@@ -73,6 +73,7 @@ type Archive struct {
 
 	appendMu  sync.Mutex // held across Append's writes, so that readers need not wait for the disk
 	roundsEnd int64      // of the newest round in rounds; guarded by appendMu
+	eras      int        // how many rounds may span, or 0 if that is not known; guarded by appendMu
 	withheld  Withheld   // guarded by appendMu
 
 	rewriteMu sync.RWMutex  // keeps readers from the disk while a round's file is replaced
@@ -118,6 +119,7 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 
 // load finds the archive's end and its gaps.
 func (a *Archive) load() error {
+	a.loadEra()
 	size, err := a.index.Seek(0, io.SeekEnd)
 	if err == nil {
 		err = a.recover(uint64(size / indexEntrySize))
@@ -323,6 +325,9 @@ func (a *Archive) Append(r *record.Round) error {
 // write stores the next round, whose encoding is b, and then its index entry.
 func (a *Archive) write(r *record.Round, b []byte) (err error) {
 	if err := a.InPlace(); err != nil {
+		return err
+	}
+	if err := a.saveEra(r.Number); err != nil {
 		return err
 	}
 	// Writing at known offsets replaces whatever a failed attempt left behind.

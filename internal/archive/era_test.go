@@ -2,13 +2,13 @@ package archive
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
 )
@@ -63,7 +63,6 @@ func TestNoImitationPassesForARoundOfALaterEra(t *testing.T) {
 
 // A member has copied round 2's checkpoint into what looks like another round 2, inside round 3. Both rounds are damaged.
 func TestAnImitationAmongDamagedRoundsRefusesNoStart(t *testing.T) {
-	knownbug.Mark(t, "imitated-round")
 	log, imitation := postsLog(3), *logOf(3).Rounds[2]
 	imitation.Checkpoint = log.Rounds[2].Checkpoint
 	dir := t.TempDir()
@@ -75,4 +74,51 @@ func TestAnImitationAmongDamagedRoundsRefusesNoStart(t *testing.T) {
 	a, err := Open(dir, secrets.Federation)
 	check(t, err)
 	a.Close()
+}
+
+// The index is lost, and the federation's file is old. Only a sound file that names that era may excuse the later rounds.
+func TestRoundsOfALaterEraAreKeptWithoutASoundEraFile(t *testing.T) {
+	for name, harm := range map[string]func(path string){
+		"an older program's archive": func(path string) { check(t, os.Remove(path)) },
+		"damaged":                    func(path string) { flipAt(path, spool.HeaderSize+4) },
+		"empty":                      func(path string) { check(t, os.Truncate(path, 0)) },
+		"unreadable":                 func(path string) { check(t, errors.Join(os.Remove(path), os.Mkdir(path, 0o700))) },
+		"of a later version": func(path string) {
+			check(t, os.WriteFile(path, spool.Plain.Frame(nil, []byte{eraVersion + 1, 0, 0, 0, 0}), 0o600))
+		},
+	} {
+		dir, log := t.TempDir(), postsLog(2)
+		log.Federation = secrets.Replaced(1, 2)
+		log.Publish("later")
+		a := open(t, dir)
+		check(t, a.Learn(log.Federation.Federation))
+		fill(t, a, log.Rounds)
+		harm(filepath.Join(dir, eraFile))
+		check(t, os.Remove(filepath.Join(dir, indexFile)))
+		if a, err := Open(dir, secrets.Federation); err == nil {
+			a.Close()
+			t.Errorf("%s: it would write over the later era", name)
+		}
+		a = must.Get(Open(dir, log.Federation.Federation))
+		defer a.Close()
+		for _, r := range log.Rounds {
+			wantRound(t, a, r)
+		}
+	}
+}
+
+func TestAnOlderArchiveGetsItsEraFileBeforeItsNextRound(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(3)
+	fill(t, open(t, dir), log.Rounds[:2])
+	path := filepath.Join(dir, eraFile)
+	check(t, errors.Join(os.Remove(path), os.MkdirAll(path+".new/x", 0o700)))
+	a := open(t, dir)
+	if a.Append(log.Rounds[2]) == nil || a.NextRound() != 2 || onDisk(dir, "unlawful 2") {
+		t.Error("a round is written before its era")
+	}
+	check(t, os.RemoveAll(path+".new"))
+	check(t, a.Append(log.Rounds[2]))
+	if a = open(t, dir); a.NextRound() != 3 || a.mayHaveLaterEra() {
+		t.Error("the era is still not known")
+	}
 }

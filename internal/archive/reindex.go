@@ -89,7 +89,7 @@ func (a *Archive) nextOriginal(rounds io.ReaderAt, n uint64, from int64) origina
 				b := readRecord(rounds, number, offset)
 				if r := a.cosigned(number, b); r != nil {
 					return original{r, offset, offset + spool.HeaderSize + int64(length), afterDamage, false}
-				} else if r, err := record.ParseRound(b); err == nil && r.OfLaterEra(a.Federation()) {
+				} else if r, err := record.ParseRound(b); err == nil && a.mayHaveLaterEra() && r.OfLaterEra(a.Federation()) {
 					return original{round: r, offset: offset, end: offset + 1, ofLaterEra: true}
 				}
 			}

@@ -198,7 +198,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [293](bug-293-stale-vote-called-cast.md) | After a short pause, `vote` said that a vote was cast, and sent none |
 | [296](bug-296-reply-from-a-page-that-left.md) | A browser test failed when its page left before replying |
 | [300](bug-300-start-by-timer.md) | A timer let old disks begin a second bulletin |
-| [301](bug-301-imitated-round.md) | An imitated round can refuse a start |
+| [301](bug-301-imitated-round.md) | An imitated round could refuse a start |
 | [310](bug-310-needed-lost-vote.md) | A needed server contradicted a vote that it had lost |
 | [315](bug-315-ask-after-the-question.md) | A server that was paused denied a published round |
 | [316](bug-316-admissions-checksum.md) | A damaged `before` file could let a post come out twice |
