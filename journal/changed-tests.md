@@ -194,3 +194,5 @@ The simulation's checker panicked at four seeds of 11,600. A server may now be a
 | The drills' marks for `nobody_shut_out` | Nine covered the whole rule. They now cover only clients that sent no well server an upload in time. *starve-restart* keeps the whole rule, since `thin-after-restart` may leave out others |
 | The drills' operators and owners | Each word is recorded, and the new rule `needed_word` demands faults that explain it. It checks what a wait needs, and not that every such wait was unavoidable |
 `TestADiskThatIsLostAsAnEraBeginsNeedsNoWord` stopped its server by failing a listener in the new era. It now holds it at the same point, just before its log runs, by a hook that does not depend on who owns the ports. It failed that way without the fix.
+
+A row of `TestStatusNamesLastCopies`, with two liars and four peers down, wanted no note. It now wants [a note that names no post](bugs/bug-1203-hidden-last-copy.md), and still fails if the liars' post is named.

@@ -84,4 +84,4 @@ It did not read the assembly, the audit, the claim or the ledger's snapshots. Th
 | A server that catches up gives a peer 20 s for all, so a very large round may never arrive. That is `large-catch-up` | Time out on a lack of progress, and end the sender's work when the caller hangs up |
 | Any five-signed brief of a large round raises a reading client's limit, however old it is. A liar can replay one, and have 86 MB set aside | Honour it only for a round that the client has asked for, and for one message |
 | Two liars who take turns to ask for product shares again keep a server's cores busy. An honest pass waits for two makings at most | One rest for all peers together |
-| After a restart, a server lets its operator vote to void until it has accepted the sheet again | Keep that fact on disk |
+| After a restart, a server lets its operator vote to void until it has accepted the sheet again | Keep that fact on disk. [Since done](bugs/bug-1202-void-after-a-restart.md) |

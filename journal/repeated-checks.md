@@ -382,7 +382,6 @@ The testers of that commit, and of the fixes after it, left these leads. Unless 
 - Seen once each: five emptied disks stayed `repairing` through the next long round.
 - Shown in a unit test: a newcomer's wait that began in long rounds keeps its count when rounds become short. Five rounds of ten minutes became five of 30 s. The folder does not keep the period for which it was drawn.
 - Shown in a unit test: if a clock is [set back](bugs/bug-877-visit-clock-set-back.md) during a sleep, the client sees only the sum of both. After a sleep of 50 minutes, its visit was 31 to 52 minutes late.
-- Shown in a unit test: `withheld.toml` names no federation. Beside another federation's archive, it erases the post in the same place.
 - A mirror waits up to an hour before it asks again for a text whose only holder was down. It has one backoff for all its sources, where a server has one for each.
 - `withhold` in a copy of a home takes the real server for a stopped one, and erases only the copy's text.
 - Seen: in the extension, during Lock, a second page says "could not go on" for a second. It keeps saying "locked" after the first unlocks, and then opens with any passphrase.
@@ -407,4 +406,3 @@ It left these leads.
 - In that wait, `status` also says that the change goes on by itself.
 - From reading: after three servers are rebuilt at once, a visitor may seal its only header to their lost keys.
 - From reading: a desk whose requests take over 4 s may never call itself current. One that lacks a text may export with no notice.
-- Seen once, after bug 800's fix: a restored server said `serving` for a moment before it went on to `repairing`.

@@ -55,6 +55,9 @@ func (f *Table) Texts(_ context.Context, result *record.Record) error {
 	if w == nil {
 		return nil
 	}
+	if err := r.NoteWidening(); err != nil {
+		return err
+	}
 	// One widening at a time bounds the memory and the disk.
 	if err := r.Await(s.ctx, func() bool { return r.PreviousFinal }); err != nil {
 		return err

@@ -282,6 +282,11 @@ func TestAServerThatIsWideningHasTheTexts(t *testing.T) {
 		if c.finish(); len(c.opened) > 0 || !c.managers[1].HasTexts(number) {
 			c.t.Errorf("%d servers have finished, and server 1 says that it has the texts: %v", len(c.opened), c.managers[1].HasTexts(number))
 		}
+		c.hosts[1].Do(func() {
+			if !slices.Contains(c.hosts[1].Written, "widening") {
+				c.t.Error("a restart would forget that")
+			}
+		})
 	})
 }
 

@@ -123,6 +123,9 @@ func TestARebuiltServerSignsANewKeyOnlyInALongRound(t *testing.T) {
 		if s.loseKey(); before != nil || s.NewKeys()[0] != nil {
 			s.T.Fatal("it has signed a key that is of no use")
 		}
+		if !s.Repairing() {
+			s.T.Error("it could say that it is serving, between getting its key and signing it")
+		}
 		if s.logNewKey(); s.NewKeys()[0] == nil || s.LacksKey() || !s.Repairing() {
 			s.T.Fatal("it has no new key, or does not count as faulty while its old passes do")
 		}

@@ -199,7 +199,7 @@ func (mgr *Manager) Repairing() (repairing bool) {
 		repairing = mgr.h.repairs.lacking || mgr.h.hasJustReplacedKey() || slices.ContainsFunc(mgr.h.ledgerRounds(), func(view ledger.View) bool {
 			r := mgr.round(view.Number)
 			hasItems := len(view.Buckets) > 0 || len(view.Batches) > 0 && mgr.h.Federation.Long()
-			return view.Number >= floor && hasItems && (r == nil || r.repairing())
+			return view.Number >= floor && (hasItems && (r == nil || r.repairing()) || r != nil && r.owesNewKey())
 		})
 	})
 	return repairing

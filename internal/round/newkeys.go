@@ -49,6 +49,11 @@ func (r *Round) hearNewKey(from int, m *wire.NewKey) error {
 	return nil
 }
 
+// owesNewKey reports whether [Host.hasJustReplacedKey] is about to hold.
+func (r *Round) owesNewKey() bool {
+	return r.Federation.Long() && r.lostKey && r.replacedKeyAt.IsZero() && !r.keyIsSettled
+}
+
 // hasJustReplacedKey reports whether the server still counts as faulty. Items that were sealed to its lost key may
 // be pending, and are owed only if it is absent. This goes by the clock: beside two servers that are down, no time
 // is served until this one says Able. [Round.oldPassMayCount] is what holds back the next rebuild.

@@ -3,6 +3,7 @@ package round
 import (
 	"context"
 	"crypto/sha256"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -98,9 +99,16 @@ const wideningPatience = 120
 // step nearer to reading them all. Its operator must not vote to void the round.
 func (r *Round) NoteTexts() { r.textsAt = r.Now() }
 
+// wideningFile shows a later run that this server has accepted a sheet, which it went on to widen.
+const wideningFile = "widening"
+
+// NoteWidening makes [Round.NoteTexts] outlast a restart. Without a widening, the record's file follows at once.
+func (r *Round) NoteWidening() error { return r.Write(wideningFile, []byte{1}) }
+
 // hasTexts reports whether this server may have opened the posts, in this run or an earlier one.
 func (r *Round) hasTexts() bool {
-	return r.Since(r.textsAt) < wideningPatience*r.Federation.Pace() || r.record != nil || r.mayHaveSaved(RecordFile)
+	recent := func(t time.Time) bool { return r.Since(t) < wideningPatience*r.Federation.Pace() }
+	return recent(r.textsAt) || recent(r.begunAt) && r.mayHaveSaved(wideningFile) || r.record != nil || r.mayHaveSaved(RecordFile)
 }
 
 func (r *Round) mayHaveSaved(file string) bool {

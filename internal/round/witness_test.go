@@ -123,6 +123,15 @@ func TestAServerKnowsWhetherItHasTheTexts(t *testing.T) {
 			s.T.Error("a widening that is stuck for good could never be voided")
 		}
 	})
+	withServer(t, "being widened before a restart", func(s *testServer) {
+		s.Do(func() { s.Files["widening"] = []byte{1} })
+		if s.restart(); !s.HasTexts(number) {
+			s.T.Error("it would let its operator void a round that it can finish")
+		}
+		if time.Sleep(121 * fed.Period); s.HasTexts(number) {
+			s.T.Error("a widening that is stuck for good could never be voided")
+		}
+	})
 	withServer(t, "opened before a restart", func(s *testServer) {
 		s.Do(func() { s.Files["record"] = []byte("a record") })
 		if !s.HasTexts(number) {

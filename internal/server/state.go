@@ -116,6 +116,7 @@ func (c *stateChecker) upToDate() bool {
 func (c *stateChecker) current() (health.State, error) {
 	log, reachedTip := c.log.Status(), c.reachedTip.Load()
 	archiveBehind, logStalled := c.rounds.Health()
+	lacksKey := c.rounds.LacksKey() // first, since a server goes on from that to repairing
 	switch diskErr := c.data.Err(); {
 	case diskErr != nil:
 		return health.DiskFailing, diskErr
@@ -131,7 +132,7 @@ func (c *stateChecker) current() (health.State, error) {
 		return health.Repairing, nil
 	case !reachedTip || !c.upToDate():
 		return health.Unconfirmed, nil
-	case c.rounds.LacksKey():
+	case lacksKey:
 		return health.Keyless, nil
 	}
 	return health.Serving, nil

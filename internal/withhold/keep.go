@@ -36,6 +36,7 @@ type Keeper struct {
 	mu           sync.Mutex
 	archive      *archive.Archive
 	file, logged List             // as last read; file stands in for one that cannot be read
+	unbound      bool             // the file has entries, and names no federation
 	own          List             // file, with the archive's notices
 	serials      List             // as last saved in the archive
 	applied      archive.Withheld // nil unless the archive obeys it
@@ -60,9 +61,9 @@ func (k *Keeper) Apply(a *archive.Archive) error {
 }
 
 func (k *Keeper) load() error {
-	list, err := Load(k.path)
+	list, bound, err := loadFor(k.path, k.archive.Federation())
 	if err == nil {
-		k.file = list
+		k.file, k.unbound = list, !bound && len(list) > 0
 	}
 	own, serialsErr := withoutOldLiftings(k.file, k.archive)
 	k.own = own.withNotices(k.archive.Notices())
@@ -121,7 +122,8 @@ func (k *Keeper) refresh() (archive.Withheld, error) {
 func (k *Keeper) saveLearnt() error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if maps.Equal(k.file, k.own) && (k.logged == nil || maps.Equal(k.own, k.own.merged(k.logged))) {
+	learnt := !maps.Equal(k.file, k.own) || k.logged != nil && !maps.Equal(k.own, k.own.merged(k.logged))
+	if !learnt && !k.unbound {
 		return k.saveSerials()
 	}
 	unlock, err := Lock(k.archive.Dir())
@@ -129,10 +131,13 @@ func (k *Keeper) saveLearnt() error {
 		return nil // a command is changing the list
 	}
 	defer unlock()
-	if err := k.load(); err != nil {
+	if err = k.load(); err == nil && learnt {
+		err = Save(k.path, k.own.merged(k.logged))
+	}
+	if err != nil {
 		return err
 	}
-	return Save(k.path, k.own.merged(k.logged))
+	return Bind(k.path, k.archive.Federation())
 }
 
 // Lock keeps others from changing the list that belongs to the archive in dir.

@@ -146,11 +146,17 @@ func parse(text []byte) (List, error) {
 }
 
 // Load reads a list. The list is empty only if its folder has nothing of that name, not even a link.
-func Load(path string) (list List, err error) {
+func Load(path string) (List, error) {
+	list, _, err := load(path)
+	return list, err
+}
+
+// load is [Load], and also returns the line that names the list's federation, if it has one.
+func load(path string) (list List, owner []byte, err error) {
 	text, state, err := durable.Read(path)
 	if state == durable.Absent {
 		if _, folder, _ := durable.Stat(filepath.Dir(path)); folder == durable.Present {
-			return List{}, nil
+			return List{}, nil, nil
 		}
 		err = fs.ErrNotExist
 	}
@@ -158,16 +164,13 @@ func Load(path string) (list List, err error) {
 		list, err = parse(text)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("cannot use %s (%w): correct it, mount what it links to, or restore it from your backup", path, err)
+		return nil, nil, fmt.Errorf("cannot use %s (%w): correct it, mount what it links to, or restore it from your backup", path, err)
 	}
-	return list, nil
+	return list, ownerLine.Find(textfile.Decode(text)), nil
 }
 
-// Save replaces a list. If path is a link, it stays one.
+// Save replaces a list. It stays the list of the same federation.
 func Save(path string, list List) error {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
 	file := listFile{Version: version}
 	byPlace := func(a, b archive.Place) int { return cmp.Or(cmp.Compare(a.Round, b.Round), a.Post-b.Post) }
 	for _, p := range slices.SortedFunc(maps.Keys(list), byPlace) {
@@ -178,12 +181,12 @@ func Save(path string, list List) error {
 		}
 	}
 	text, err := toml.Marshal(file)
-	if err == nil {
-		const header = opening + "\n# Written by `lanternwall withhold`. Back it up. To take a post off it, use --undo.\n"
-		err = durable.WriteFile(path, []byte(header+string(text)+closing+"\n"))
-	}
 	if err != nil {
-		return fmt.Errorf("cannot write %s (%w): check the disk and its permissions", path, err)
+		return err
 	}
-	return nil
+	header := opening + "\n# Written by `lanternwall withhold`. Back it up. To take a post off it, use --undo.\n"
+	if _, owner, _ := load(path); owner != nil { // or else [Bind] names it again
+		header += string(owner) + "\n"
+	}
+	return replace(path, []byte(header+string(text)+closing+"\n"))
 }

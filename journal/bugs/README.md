@@ -388,3 +388,8 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1280](bug-1280-switching-protocols.md) | One liar stopped readers and mirrors for good, with a 101 |
 | [1200](bug-1200-step-below-the-mark.md) | A server could sign a step twice after two losses in one block |
 | [1201](bug-1201-later-mark-overwritten.md) | Old data and an old federation file overwrote a later era's mark |
+| [1202](bug-1202-void-after-a-restart.md) | A restart let an operator void a round that was being widened |
+| [1203](bug-1203-hidden-last-copy.md) | Two liars could hide a last copy beside two unheard peers |
+| [1204](bug-1204-list-of-another-federation.md) | A list of withheld posts erased another federation's posts |
+| [1205](bug-1205-serving-before-repairing.md) | A restored server said `serving` for a moment before `repairing` |
+| [1206](bug-1206-losses-without-a-fix.md) | Three suspected losses: one is gone, and two have no fix |

@@ -16,7 +16,7 @@ We first added the archive to the old backup. After a change of era the server t
 
 `status` names each text that this server has, that three peers say that they lack, and that at most two say that they have.
 So two liars cannot hide a last copy by claiming to have it, nor raise the note for a text that no honest server lacks.
-A peer that is down or not yet heard counts as neither. So liars can still hide the note while a further two peers have not been heard.
+A peer that is down or not yet heard counts as neither. Liars could so hide the note while a further two peers had not been heard, until [bug 1203](bug-1203-hidden-last-copy.md).
 A server lists only its newest 100 gaps. If three peers have more, `status` says that older texts may be last copies too.
 
 The note is apart from the advice, and changes neither the exit code nor "All is well". Six orders and one holder can be a settled state, and an alarm that never ends gets ignored.

@@ -11,7 +11,7 @@ import (
 )
 
 // lastCopies names each text that this server has, and that at most two peers say that they have.
-// Those two may be lying. Three must say that they lack it, so liars alone cannot make up a post.
+// Those two may be lying. Three must say that they lack it, so liars alone cannot make up a post. With fewer, the note names none.
 func lastCopies(s *health.Status) (notes []string) {
 	var seen []archive.Gap
 	cutLists := 0
@@ -25,7 +25,7 @@ func lastCopies(s *health.Status) (notes []string) {
 			}
 		}
 	}
-	unsure := cutLists > federation.Faulty
+	unsure, tooFew := cutLists > federation.Faulty, false
 	for _, gap := range seen {
 		lacking, holders := 0, []int{}
 		for _, p := range s.Peers {
@@ -37,8 +37,9 @@ func lastCopies(s *health.Status) (notes []string) {
 		}
 		post := fmt.Sprintf("round %d, post %d", gap.Round, gap.Post)
 		switch {
-		case lacking <= federation.Faulty || len(holders) > federation.Faulty:
-		case gap.Round >= s.NextRound || lists(s.MissingTexts.Newest, gap):
+		case len(holders) > federation.Faulty || gap.Round >= s.NextRound || lists(s.MissingTexts.Newest, gap):
+		case lacking <= federation.Faulty:
+			tooFew = true
 		case !covers(s.MissingTexts, gap):
 			unsure = true
 		case lacking == len(s.Peers):
@@ -51,6 +52,9 @@ func lastCopies(s *health.Status) (notes []string) {
 	}
 	if unsure {
 		notes = append(notes, "Servers lack more texts than they can list, so this one may have the last copy of older texts.")
+	}
+	if tooFew {
+		notes = append(notes, "Some servers lack texts, and too few of the others have answered, so this one may have the last copy of those.")
 	}
 	return notes
 }

@@ -137,7 +137,9 @@ func TestStatusNamesLastCopies(t *testing.T) {
 		"hwwwwwo": "only [7] say",
 		"hwwwhhh": "",
 		"hwwwhhl": "only [5 6] say",
-		"hrrdddd": "",
+		"hrrdddd": "too few of the others have answered",
+		"hwwhhdd": "too few of the others have answered", // all but the two liars may withhold it
+		"hwwhhhd": "",
 		"hcchhhh": "",
 		"wwwwwww": "",
 		"cwwwwww": "may have the last copy of older texts",
@@ -160,6 +162,8 @@ func TestStatusNamesLastCopies(t *testing.T) {
 		if got := out.String(); !strings.Contains(got, want) || strings.Contains(got, "keep data/archive") != (want != "") ||
 			!strings.Contains(servers, "d") && !strings.Contains(got, "All is well") {
 			t.Errorf("%s: want %q, got:\n%s", servers, want, got)
+		} else if strings.Contains(want, "too few") && strings.Contains(got, "round 4") {
+			t.Errorf("%s: two liars have made up a post:\n%s", servers, got)
 		}
 	}
 }

@@ -207,7 +207,10 @@ func (h archiveHome) applyList() error {
 			err, h.archivePath())
 	}
 	defer a.Close()
-	return withhold.NewKeeper(h.listPath()).Apply(a)
+	if err := withhold.NewKeeper(h.listPath()).Apply(a); err != nil {
+		return err
+	}
+	return withhold.Bind(h.listPath(), fed)
 }
 
 // Restore takes a post off the list. The server or mirror then asks the others for its text.
