@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +35,7 @@ type disk struct {
 	queue []pendingWrite
 	draft *draft // of the next segment, or nil
 	end   int64  // of the last intact record in the newest segment
+	lost  error  // of a bad sector that load has taken for damage
 
 	mu       sync.Mutex
 	segments []snapshotInfo // one for each segment, oldest first; replaced, never changed
@@ -183,11 +185,21 @@ func (d *disk) load(
 			return err
 		}
 		defer s.Close()
+		// corrupt reports damage, unless a read has failed for a reason that passes.
+		corrupt := func(what string) error {
+			if d.lost = cmp.Or(d.lost, s.Err); s.Err != nil && !durable.Lost(s.Err) {
+				return s.Err
+			}
+			reportCorruption(what)
+			return nil
+		}
 		body, bodyOK := spool.Plain.Section(s, 0)
 		s.Skip()
 		commit, commitOK := s.Next()
-		if !bodyOK || !commitOK {
-			reportCorruption("the snapshot in " + f.Name() + " fails its checksum")
+		if !bodyOK || !commitOK || s.Err != nil {
+			if err := corrupt("the snapshot in " + f.Name() + " fails its checksum"); err != nil {
+				return err
+			}
 			continue
 		} else if d.isEarlier(body, commit) {
 			reportCorruption(f.Name() + " is of an earlier era")
@@ -200,12 +212,18 @@ func (d *disk) load(
 		if snapshots = slices.Insert(snapshots, 0, stored); len(snapshots) > 1 {
 			continue
 		}
-		whole, _ := (&spool.Reader{File: s.File, Size: s.Size}).Next()
+		again := &spool.Reader{File: s.File, Size: s.Size}
+		whole, _ := again.Next()
+		if err := cmp.Or(s.Err, again.Err); err != nil {
+			return err
+		}
 		if err := restore(whole, commit); err != nil {
 			return err
 		}
-		if !d.replay(s, replay) {
-			reportCorruption("a block in " + f.Name() + " is corrupt")
+		if !d.replay(s, replay) || s.Err != nil { // what cannot be read looks like a torn end
+			if err := corrupt("a block in " + f.Name() + " is corrupt"); err != nil {
+				return err
+			}
 		}
 		// A killed process may not have synced the last block, or the name of a new segment. The
 		// next flush must sync both, before we forget our votes on that block.

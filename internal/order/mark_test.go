@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -75,12 +76,14 @@ func TestWhenAMarkSaysThatALogIsEntered(t *testing.T) {
 	for name, test := range map[string]struct {
 		markOf  [32]byte // or none
 		damaged bool
+		voted   bool
 		permit  string
 		entered bool
 	}{
 		"a change of era":               {markOf: earlier, permit: "valid", entered: true},
 		"no permit":                     {markOf: earlier},
 		"another key's permit":          {markOf: earlier, permit: "another's"},
+		"an old home beside its votes":  {markOf: earlier, voted: true, permit: "valid"},
 		"no mark":                       {permit: "valid"},
 		"a damaged mark":                {markOf: earlier, damaged: true, permit: "valid"},
 		"restored data":                 {markOf: this, permit: "valid"},
@@ -95,6 +98,9 @@ func TestWhenAMarkSaysThatALogIsEntered(t *testing.T) {
 		}
 		if test.markOf != [32]byte{} {
 			must.Get(0, (&progress{cfg: &Config{ID: test.markOf, Mark: cfg.Mark}}).raise(mark{signed: step{1, 0, prevote}}))
+		}
+		if test.voted {
+			must.Get(0, errors.Join(os.MkdirAll(filepath.Dir(walPath(cfg.Dir)), 0o700), os.WriteFile(walPath(cfg.Dir), nil, 0o600)))
 		}
 		if test.damaged {
 			must.Get(0, os.Truncate(cfg.Mark, slotSpacing))

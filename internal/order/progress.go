@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -80,9 +81,13 @@ func (p *progress) load(height int64, empty bool) error {
 		p.cfg.Logger.Warn("the mark of this server's progress is damaged, and will be written again: check the disk",
 			"where", p.cfg.Mark)
 	}
+	noted, err := HasLostVotes(p.cfg.Dir)
+	if err != nil && !durable.Lost(err) {
+		return err
+	}
 	permitted := hasPermit && height == 0
 	p.forgotten = math.MaxInt64
-	if !permitted && (empty || HasLostVotes(p.cfg.Dir)) || markDamaged || p.reached() > height {
+	if !permitted && (empty || noted) || markDamaged || p.reached() > height {
 		p.lost.Store(true)
 	}
 	return nil
@@ -127,13 +132,18 @@ func MarkEntered(cfg Config) error {
 	if !hasPermit || !p.ofEarlier {
 		return err
 	}
+	if _, votes, err := durable.Stat(walPath(cfg.Dir)); votes != durable.Absent { // whatever the permit says
+		return err
+	}
 	return p.raise(mark{signed: step{kind: cmtproto.PrevoteType}}) // no block has the height 0
 }
 
 // saveLoss must succeed before anything else is written to a folder that has lost votes.
 func (p *progress) saveLoss() error {
-	if !p.lost.Load() || HasLostVotes(p.cfg.Dir) {
+	if !p.lost.Load() {
 		return nil
+	} else if noted, err := HasLostVotes(p.cfg.Dir); noted {
+		return err
 	}
 	if err := durable.MkdirAll(p.cfg.Dir); err != nil {
 		return err
@@ -196,21 +206,25 @@ func (p *progress) writeMark(m mark) error {
 }
 
 // HasLostVotes reports whether the log in dir may still lack votes that its server has cast.
-func HasLostVotes(dir string) bool {
-	_, state, _ := durable.Stat(filepath.Join(dir, lostFile))
-	return state != durable.Absent
+func HasLostVotes(dir string) (bool, error) {
+	_, state, err := durable.Stat(filepath.Join(dir, lostFile))
+	return state != durable.Absent, err
 }
 
-// ErrNoLog is returned for a folder that has no intact snapshot.
+// ErrNoLog is returned for a folder that can be read, and has no intact snapshot.
 var ErrNoLog = errors.New("the folder has no log")
 
 // Identify returns the index in ids of the log that is in dir, or -1. It changes nothing.
 func Identify(dir string, ids [][32]byte) (index int, err error) {
 	var found *snapshot
-	err = (&disk{dir: dir}).load(func(body, commit []byte) (err error) {
+	d := &disk{dir: dir}
+	err = d.load(func(body, commit []byte) (err error) {
 		found, err = parseSnapshot(body, commit)
 		return err
 	}, func([]byte) bool { return false }, func(string) {})
+	if found == nil {
+		err = cmp.Or(err, d.lost) // the sector may come back
+	}
 	if err != nil {
 		return -1, fmt.Errorf("cannot read the log in %s: %w", dir, err)
 	} else if found == nil {

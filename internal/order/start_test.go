@@ -151,7 +151,7 @@ func TestAServerThatLostItsVotesLetsTheOthersDecide(t *testing.T) {
 			c.start(7)
 			c.unlinked.Store(false)
 			c.commit(all...)
-			c.await("the loss to be over", func() bool { return !HasLostVotes(c.dir(7)) })
+			c.await("the loss to be over", func() bool { return !must.Get(HasLostVotes(c.dir(7))) })
 		})
 	}
 }
@@ -242,7 +242,7 @@ func TestAFoundingWaitsForItsPermits(t *testing.T) {
 	}
 	c.start(all...)
 	c.commit(all...)
-	if _, err := os.Stat(c.configs[0].Permit); err == nil || HasLostVotes(c.dir(1)) {
+	if _, err := os.Stat(c.configs[0].Permit); err == nil || must.Get(HasLostVotes(c.dir(1))) {
 		t.Error("the permit or the loss has outlived the founding")
 	}
 }

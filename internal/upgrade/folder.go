@@ -86,8 +86,12 @@ func TakeOver(data string, fed *federation.Federation, self int, leave func(era 
 		}
 	}
 	// As at any change of era, a server that comes from an earlier one with all its votes has cast none in this one.
-	if ended && !hasNew && !order.HasLostVotes(log) {
-		if err := durable.WriteTail(filepath.Join(data, homedir.PermitFile), 0, homedir.Permit(fed.Server(self).Order, fed.EraID())); err != nil {
+	if ended && !hasNew {
+		lost, err := order.HasLostVotes(log)
+		if !lost {
+			err = durable.WriteTail(filepath.Join(data, homedir.PermitFile), 0, homedir.Permit(fed.Server(self).Order, fed.EraID()))
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -120,7 +124,7 @@ func (s segment) isOf(era *federation.Federation) bool {
 }
 
 // readLog returns the old program's intact segments, and whether there are intact ones of another format too.
-// Damaged ones are left to the log, which reports them.
+// Damaged ones are left to the log, which reports them. So is a bad sector, unless an upgrade is under way.
 func readLog(data string) (old []segment, hasNew bool, err error) {
 	files, _, err := durable.List(filepath.Join(data, logDir))
 	if err != nil {
@@ -137,18 +141,26 @@ func readLog(data string) (old []segment, hasNew bool, err error) {
 			return nil, false, err
 		}
 		defer r.Close()
-		snapshot, intact := spool.Plain.Section(r, 0)
-		if !intact {
-			continue
-		}
 		start := make([]byte, 128)
-		if snapshot.Read(start); start[0] > logFormat {
-			hasNew = true
-			continue
+		snapshot, intact := spool.Plain.Section(r, 0)
+		if intact {
+			snapshot.Read(start)
+			r.Skip() // the snapshot
+			r.Skip() // its commit
 		}
-		r.Skip() // the snapshot
-		r.Skip() // its commit
-		old = append(old, segment{r.Name(), start, f.Name() != firstSegment || r.Offset < r.Size})
+		switch {
+		case r.Err != nil && (!durable.Lost(r.Err) || isFenced(data)):
+			return nil, false, r.Err
+		case r.Err != nil || !intact:
+		case start[0] > logFormat:
+			hasNew = true
+		default:
+			old = append(old, segment{r.Name(), start, f.Name() != firstSegment || r.Offset < r.Size})
+		}
 	}
 	return old, hasNew, nil
+}
+
+func isFenced(data string) bool {
+	return slices.ContainsFunc(fenceDirs, func(name string) bool { return !homedir.Missing(filepath.Join(data, name)) })
 }

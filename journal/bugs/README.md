@@ -393,3 +393,4 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1204](bug-1204-list-of-another-federation.md) | A list of withheld posts erased another federation's posts |
 | [1205](bug-1205-serving-before-repairing.md) | A restored server said `serving` for a moment before `repairing` |
 | [1206](bug-1206-losses-without-a-fix.md) | Three suspected losses: one is gone, and two have no fix |
+| [1207](bug-1207-each-call-fails.md) | A failed read of the log passed for no log, and other finds of failing each call |

@@ -156,11 +156,11 @@ func eraSnapshotFile(era int) string { return fmt.Sprint("bequest-", era) }
 // because a file that is missing or cut short looks like an earlier era's.
 func (d *Dir) enterEra(fed *federation.Federation) error {
 	path := d.Path(homedir.EraFile)
-	saved, state, err := durable.ReadChecked(path, federation.Parse)
-	if durable.Lost(err) { // the file only repeats what the log and the federation's file say
+	saved, state, readErr := durable.ReadChecked(path, federation.Parse)
+	if durable.Lost(readErr) { // the file only repeats what the log and the federation's file say
 		state = durable.Damaged
 	} else if state == durable.Unknown {
-		return d.Unusable(err)
+		return d.Unusable(readErr)
 	}
 	if fed.Era() == 0 && state == durable.Absent || state == durable.Present && saved.EraID() == fed.EraID() {
 		return nil
@@ -178,6 +178,9 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 			}
 			earlier = earlier || snapshot == durable.Present
 		}
+		if !earlier && durable.Lost(readErr) { // writing it again would spare an earlier era's secrets for good
+			return d.Unusable(readErr)
+		}
 	case err != nil:
 		return d.Unusable(err)
 	case logEra < 0:
@@ -189,8 +192,11 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 	}
 	err = nil
 	// A server that comes from an earlier era with all its votes has cast none in this one.
-	if hasLog && earlier && !order.HasLostVotes(d.Path(LogDir)) {
-		err = durable.WriteFile(d.Path(homedir.PermitFile), homedir.Permit(fed.Server(d.self).Order, fed.EraID()))
+	if hasLog && earlier {
+		var lost bool
+		if lost, err = order.HasLostVotes(d.Path(LogDir)); !lost {
+			err = durable.WriteFile(d.Path(homedir.PermitFile), homedir.Permit(fed.Server(d.self).Order, fed.EraID()))
+		}
 	}
 	if err == nil && earlier {
 		err = eraseEras(d.path, fed, fed.Era(), 0) // [RoundFiles.Erase] takes each record once the archive has it

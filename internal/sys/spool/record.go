@@ -90,6 +90,16 @@ type Reader struct {
 	*os.File
 	Offset int64 // of the next record
 	Size   int64 // of the file when it was opened
+	Err    error // of the first read that failed. A record that seemed invalid since may be whole
+}
+
+// ReadAt notes a failure in Err.
+func (r *Reader) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := r.File.ReadAt(b, offset)
+	if r.Err == nil && err != io.EOF {
+		r.Err = err
+	}
+	return n, err
 }
 
 // NewReader opens a file of records. The caller must close it.
