@@ -2,7 +2,6 @@ package archive
 
 import (
 	"encoding/binary"
-	"errors"
 	"path/filepath"
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
@@ -21,14 +20,10 @@ const (
 
 // loadEra reads that file. An archive from an older program has none, until its next round.
 func (a *Archive) loadEra() {
-	// Without the file, any era is possible.
-	a.eras, _, _ = durable.ReadChecked(filepath.Join(a.dir, eraFile), func(framed []byte) (int, error) {
-		b, _ := spool.Plain.Cut(framed)
-		if len(b) != 1+4 || b[0] != eraVersion {
-			return 0, errors.ErrUnsupported
-		}
-		return int(binary.BigEndian.Uint32(b[1:])) + 1, nil
-	})
+	framed, _, _ := durable.Read(filepath.Join(a.dir, eraFile)) // without it, any era is possible
+	if b, _ := spool.Plain.Cut(framed); len(b) == 1+4 && b[0] == eraVersion {
+		a.eras = int(binary.BigEndian.Uint32(b[1:])) + 1
+	}
 }
 
 // saveEra must succeed before round n is written to "rounds".

@@ -121,4 +121,6 @@ func TestAnOlderArchiveGetsItsEraFileBeforeItsNextRound(t *testing.T) {
 	if a = open(t, dir); a.NextRound() != 3 || a.mayHaveLaterEra() {
 		t.Error("the era is still not known")
 	}
+	check(t, os.MkdirAll(path+".new/x", 0o700)) // it is written once in an era
+	check(t, a.Append(log.Publish("later")))
 }

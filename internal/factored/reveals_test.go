@@ -273,6 +273,11 @@ func TestADamagedSliceIsRevealedAgain(t *testing.T) {
 
 func TestAServerThatIsWideningHasTheTexts(t *testing.T) {
 	withCluster(t, "", wide, 7, func(c *cluster) {
+		var noted atomic.Bool
+		c.damage = func(server int, file string) bool {
+			noted.CompareAndSwap(false, server == 1 && file == "widening")
+			return false
+		}
 		c.editProducts(func(_ int, p wire.Product) []wire.Message {
 			if p.Reveal > 0 {
 				return nil
@@ -282,11 +287,9 @@ func TestAServerThatIsWideningHasTheTexts(t *testing.T) {
 		if c.finish(); len(c.opened) > 0 || !c.managers[1].HasTexts(number) {
 			c.t.Errorf("%d servers have finished, and server 1 says that it has the texts: %v", len(c.opened), c.managers[1].HasTexts(number))
 		}
-		c.hosts[1].Do(func() {
-			if !slices.Contains(c.hosts[1].Written, "widening") {
-				c.t.Error("a restart would forget that")
-			}
-		})
+		if !noted.Load() {
+			c.t.Error("a restart would forget that")
+		}
 	})
 }
 

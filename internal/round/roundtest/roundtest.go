@@ -52,7 +52,6 @@ type Host struct {
 	Records map[string][][]byte // what Load returns, and Append adds to
 
 	// What the server has done.
-	Written       []string // the names of files
 	Submitted     []ledger.Statement
 	HungUp        []int // the peers whose feeds it has left
 	Rejected      int
@@ -257,12 +256,8 @@ func (h *Host) Erase(_ context.Context, floor, next uint64) error {
 	return nil
 }
 
-func (h *Host) Write(_ context.Context, _ uint64, file string, _ []byte) error {
-	h.Do(func() { h.Written = append(h.Written, file) })
-	return nil
-}
-
-func (h *Host) Failing() bool { return h.OtherWriteFails.Load() }
+func (h *Host) Write(context.Context, uint64, string, []byte) error { return nil }
+func (h *Host) Failing() bool                                       { return h.OtherWriteFails.Load() }
 
 // The monitor.
 
