@@ -285,7 +285,7 @@ var errLostStanding = errors.New("the client has lost its standing")
 // connections. Otherwise neither excluding nor suspending them would free their seats.
 func (s *session) sendStatus(m wire.Message, status *wire.Status) error {
 	if !s.openedAt.IsZero() && status.Standing == federation.Enrolled && (time.Since(s.openedAt) > late || connlimit.HeldUp(s.ctx, late)) {
-		s.front.link.Put(link.HeldUp, s.id, nil)
+		s.front.link.Put(link.HeldUp, s.id, link.AppendTurn(nil, connlimit.TurnTime(s.ctx)))
 	}
 	s.openedAt = time.Time{}
 	_, b := s.entitlement()

@@ -51,7 +51,7 @@ func (h *Host) fillingRound() *Round {
 // isServing reports whether a client that came now could get in through this server.
 func (r *Round) isServing() bool {
 	hasRecords := r.Archive.NextRound()+r.Federation.Lag() > r.Number
-	return hasRecords && !r.declining && !r.keepsClientsOut() && !r.clientsStillReturning()
+	return hasRecords && !r.declining && !r.keepsClientsOut() && !r.clientsStillReturning() && !r.membersFillPorts(r.Now())
 }
 
 // isJudging reports whether the server would pass a sound item in time.

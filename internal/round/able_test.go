@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -47,6 +48,13 @@ func TestWhatAServerSaysOfItselfInALongRound(t *testing.T) {
 			}
 		}
 	}
+	heldUp := func(each int, turn time.Duration) func(*testServer, int) {
+		return func(s *testServer, second int) {
+			for i := range each {
+				s.NoteHeldUp(round.HeldUp{Member: uint32(second*each + i), Turn: turn})
+			}
+		}
+	}
 	for name, c := range map[string]struct {
 		eachSecond func(*testServer, int)
 		want       string
@@ -56,6 +64,8 @@ func TestWhatAServerSaysOfItselfInALongRound(t *testing.T) {
 		"it declines half the time": {func(s *testServer, second int) { s.SetDeclining(second/4%2 == 1) }, "judging"},
 		"its fronts are down":       {func(s *testServer, _ int) { s.SetFrontsDown(true) }, "judging"},
 		"its clients are returning": {func(s *testServer, _ int) { s.NoteLateHandshake() }, "judging"},
+		"members fill its port":     {heldUp(200, 5*time.Millisecond), "judging"},
+		"members use some of it":    {heldUp(200, time.Millisecond), "serving"},
 		"it cannot write":           {func(s *testServer, _ int) { s.OtherWriteFails.Store(true) }, "nothing"},
 		"it has no key":             {func(s *testServer, _ int) { s.Do(func() { s.secret = nil }) }, "nothing"},
 		"two entries are slow":      {unsent(40*time.Second, 2, 3), "serving"},

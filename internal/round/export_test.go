@@ -26,8 +26,8 @@ var ShowsQueue = showsQueue
 // AgeHeldUp makes it seem that the members were held up so much earlier.
 func (mgr *Manager) AgeHeldUp(d time.Duration) {
 	mgr.h.Locked(func() {
-		for member, at := range mgr.h.heldUpAt {
-			mgr.h.heldUpAt[member] = at.Add(-d)
+		for member, a := range mgr.h.heldUp {
+			mgr.h.heldUp[member] = lateArrival{a.at.Add(-d), a.turn}
 		}
 	})
 }

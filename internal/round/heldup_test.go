@@ -1,26 +1,30 @@
 package round_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 )
 
 // A queue is what the fronts report of a round, while the log runs well and the server has long been healthy.
 type queue struct {
 	members, each int           // so many come out early, each so many times
+	turn          time.Duration // for which each uses the port
 	age           time.Duration // they are that much earlier still
 	last          time.Duration // before the deadline, members 1 and 2 come out again. Only they are enrolled
 }
+
+// A port that takes slowTurn serves 5,000 callers in a period. One at its full rate takes quickTurn.
+const slowTurn, quickTurn = 6 * time.Millisecond, time.Second / 2000
 
 func (q queue) vote(s *testServer) ledger.Statement {
 	s.log(nil)
 	for range q.each {
 		for i := range q.members {
-			s.NoteHeldUp(uint32(1 + i))
+			s.NoteHeldUp(round.HeldUp{Member: uint32(1 + i), Turn: q.turn})
 		}
 	}
 	s.AgeHeldUp(q.age)
@@ -29,7 +33,7 @@ func (q queue) vote(s *testServer) ledger.Statement {
 	vote, _ := s.vote(func(left time.Duration) bool {
 		if s.NoteLateHandshake(); left <= q.last && !came {
 			came = true
-			s.NoteHeldUp(1, 2)
+			s.NoteHeldUp(round.HeldUp{Member: 1, Turn: q.turn}, round.HeldUp{Member: 2, Turn: q.turn})
 		}
 		return false
 	})
@@ -41,10 +45,12 @@ func TestTrapAServerWhoseMembersStillQueueDoesNotVouch(t *testing.T) {
 		queue
 		want ledger.Statement
 	}{
-		"they still queue":           {queue{members: 5000, each: 1, last: time.Second}, stallVote},
-		"it ended before":            {queue{members: 5000, each: 1, last: -time.Hour, age: fed.Period}, closeVote},
-		"most came long ago":         {queue{members: 5000, each: 1, last: time.Second, age: 3 * fed.Period}, closeVote},
-		"a few come again and again": {queue{members: 1000, each: 10, last: time.Second}, closeVote},
+		"they still queue":           {queue{members: 5000, each: 1, turn: slowTurn, last: time.Second}, stallVote},
+		"it ended before":            {queue{members: 5000, each: 1, turn: slowTurn, last: -time.Hour, age: fed.Period}, closeVote},
+		"most came long ago":         {queue{members: 5000, each: 1, turn: slowTurn, last: time.Second, age: 3 * fed.Period}, closeVote},
+		"a port at its full rate":    {queue{members: 16_000, each: 1, turn: quickTurn, last: time.Second}, stallVote},
+		"the process stood still":    {queue{members: 70, each: 1, turn: time.Minute, last: time.Second}, closeVote},
+		"a few come again and again": {queue{members: 1000, each: 10, turn: slowTurn, last: time.Second}, closeVote},
 	} {
 		withServer(t, name, func(s *testServer) {
 			if got := c.vote(s); got != c.want || s.HasHadTrouble() != (got == stallVote) {
@@ -68,7 +74,7 @@ func TestTrapALargerCrowdTakesMoreHeldUpMembers(t *testing.T) {
 		crowd, heldUp, leftOut int
 		want                   bool
 	}{
-		{100, 4096, 4096, false}, {100, 4097, 4, true},
+		{100, 12, 12, false}, {100, 13, 4, true},
 		{512_000, 64_000, 64_000, false}, {512_000, 512_000, 16_000, false}, {512_000, 64_001, 16_001, true},
 	} {
 		if round.ShowsQueue(c.crowd, c.heldUp, c.leftOut) != c.want {
@@ -80,7 +86,7 @@ func TestTrapALargerCrowdTakesMoreHeldUpMembers(t *testing.T) {
 func TestHeldUpMembersWhoAreInTheRoundDoNotAbortIt(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
 		s.admit(newSubmission(1, 'a'), newSubmission(2, 'b'))
-		if got := (queue{members: 5000, each: 1, last: time.Second}).vote(s); got != closeVote {
+		if got := (queue{members: 5000, each: 1, turn: slowTurn, last: time.Second}).vote(s); got != closeVote {
 			s.T.Errorf("it voted %#v", got)
 		}
 	})
@@ -89,29 +95,31 @@ func TestHeldUpMembersWhoAreInTheRoundDoNotAbortIt(t *testing.T) {
 func TestTrapALiarsRosterDoesNotHideWhoWasLeftOut(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
 		s.post(s.pack(3, newSubmission(1, 0), newSubmission(2, 0))) // which nobody can pass
-		if got := (queue{members: 5000, each: 1, last: time.Second}).vote(s); got != stallVote {
+		if got := (queue{members: 5000, each: 1, turn: slowTurn, last: time.Second}).vote(s); got != stallVote {
 			s.T.Errorf("it voted %#v", got)
 		}
 	})
 }
 
-// The fronts are so slow that only 1,000 members get through. The server cannot tell them from 1,000 who pretend.
+// The fronts are so slow that only a few members get through in a period.
 func TestAQueueThatLetsFewThroughThinsNoRound(t *testing.T) {
-	knownbug.Mark(t, "unseen-queue")
-	withServer(t, "", func(s *testServer) {
-		if got := (queue{members: 1000, each: 1, last: time.Second}).vote(s); got != stallVote {
-			s.T.Errorf("it voted %#v", got)
-		}
-	})
+	for _, members := range []int{1000, 100} {
+		withServer(t, fmt.Sprint(members), func(s *testServer) {
+			if got := (queue{members: members, each: 1, turn: fed.Period / time.Duration(members), last: time.Second}).vote(s); got != stallVote {
+				s.T.Errorf("it voted %#v", got)
+			}
+		})
+	}
 }
 
-// The members drop a packet of their own handshakes, and two of them send no upload. Nobody waits behind them.
-// The fronts report just what they would of a real queue.
+// The members get themselves held up, by calling all at once or behind strangers, and two of them send no upload.
+// They have used little of the port's time. Those who only lose packets on purpose are not even reported.
 func TestMembersWhoPretendToBeHeldUpAbortNoRound(t *testing.T) {
-	knownbug.Mark(t, "feigned-queue")
-	withServer(t, "", func(s *testServer) {
-		if got := (queue{members: 5000, each: 1, last: time.Second}).vote(s); got != closeVote {
-			s.T.Errorf("it voted %#v", got)
-		}
-	})
+	for _, members := range []int{5000, 14_000} {
+		withServer(t, fmt.Sprint(members), func(s *testServer) {
+			if got := (queue{members: members, each: 3, turn: quickTurn, last: time.Second}).vote(s); got != closeVote {
+				s.T.Errorf("it voted %#v", got)
+			}
+		})
+	}
 }

@@ -5,7 +5,10 @@ package link
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/binary"
+	"math"
 	"net"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -40,7 +43,7 @@ const (
 	Closed                    // the session has ended
 	Fetch                     // a Follow, a WantKeys or a WantTexts of the front's own
 	Draining                  // it has stopped listening, and will end. The server says it back
-	HeldUp                    // the session's member was kept waiting for its first Status
+	HeldUp                    // the session's member was kept waiting for its first Status. See [AppendTurn]
 )
 
 // From the server.
@@ -91,6 +94,19 @@ func (m *Figures) Serialize(c *coder.Coder) {
 	for _, count := range []*uint64{&m.TurnedAway, &m.LateWakes, &m.LateHandshakes, &m.LateSpares, &m.Received, &m.Sent} {
 		c.Uint64(count)
 	}
+}
+
+// AppendTurn appends the payload of a HeldUp: how long the member's turn at the port took.
+func AppendTurn(b []byte, took time.Duration) []byte {
+	return binary.BigEndian.AppendUint32(b, uint32(min(took.Microseconds(), math.MaxUint32)))
+}
+
+// Turn returns the time in a HeldUp. A front that does not time its turns is taken to run at its full rate.
+func (f Frame) Turn() time.Duration {
+	if len(f.Payload) != 4 {
+		return time.Second / 2000
+	}
+	return time.Duration(binary.BigEndian.Uint32(f.Payload)) * time.Microsecond
 }
 
 // Message decodes a message that has come in one frame. It returns nil if the payload is anything else.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/front/link"
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/roundtest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -153,7 +154,7 @@ func TestAFrontReportsTheMembersThatItHeldUp(t *testing.T) {
 			dial := func(context.Context, string, string) (net.Conn, error) { return pipe, nil }
 			next(must.Get(wire.ClientPortOf(p.fed.Federation, 1).Dial(t.Context(), dial, "", roundtest.ClientKey(client))))
 		}
-		if got := told(); !slices.Equal(got, []uint32{2}) {
+		if got := told(); !slices.Equal(got, []round.HeldUp{{Member: 2, Turn: time.Second / 2000}}) {
 			t.Errorf("the rounds were told of %v", got)
 		}
 	})
@@ -172,9 +173,25 @@ func TestTrapAHeldUpStrangerCountsForNothing(t *testing.T) {
 	})
 }
 
+func TestTheRoundsAreToldHowLongAHeldUpMembersTurnTook(t *testing.T) {
+	withPort(t, func(t *testing.T, p *testPort) {
+		told := p.watchHeldUp()
+		p.enrol(2)
+		p.SetFronts([]string{"a"})
+		f := p.rawFront("a")
+		f.Put(link.Opened, 1, caller(2))
+		f.Put(link.HeldUp, 1, link.AppendTurn(nil, 7*time.Millisecond))
+		f.Put(link.HeldUp, 1, nil)
+		want := []round.HeldUp{{Member: 2, Turn: 7 * time.Millisecond}, {Member: 2, Turn: time.Second / 2000}}
+		if f.wantEnd(nil); !slices.Equal(told(), want) {
+			t.Errorf("want %v", want)
+		}
+	})
+}
+
 // watchHeldUp returns what gives the members of whom the rounds have been told.
-func (p *testPort) watchHeldUp() func() []uint32 {
-	told := make(chan []uint32, 10)
-	p.noteHeldUp = func(members ...uint32) { told <- members }
-	return func() []uint32 { settle(); return slices.Concat(drain(told, cap(told))...) }
+func (p *testPort) watchHeldUp() func() []round.HeldUp {
+	told := make(chan []round.HeldUp, 10)
+	p.noteHeldUp = func(members ...round.HeldUp) { told <- members }
+	return func() []round.HeldUp { settle(); return slices.Concat(drain(told, cap(told))...) }
 }

@@ -47,7 +47,7 @@ type frontLink struct {
 	lastID  uint64
 	pace    *rate.Limiter
 	uploads []round.Upload // that the last read has brought
-	heldUp  []uint32       // the members of whom it has said so
+	heldUp  []round.HeldUp // the members of whom it has said so
 
 	mu       sync.Mutex
 	sessions map[uint64]*session // only the goroutine that reads changes it
@@ -171,7 +171,7 @@ func (l *frontLink) handleForSession(f link.Frame) error {
 	case f.Kind == link.HeldUp:
 		s.mu.Lock()
 		if s.lastStatus.Standing == federation.Enrolled {
-			l.heldUp = append(l.heldUp, s.lastStatus.Client)
+			l.heldUp = append(l.heldUp, round.HeldUp{Member: s.lastStatus.Client, Turn: f.Turn()})
 		}
 		s.mu.Unlock()
 	case !s.take(f):

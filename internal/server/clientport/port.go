@@ -26,7 +26,7 @@ type Port struct {
 	requests requestHandler
 	cache    roundCache
 
-	noteHeldUp func(members ...uint32) // see [round.Manager.NoteHeldUp]
+	noteHeldUp func(...round.HeldUp) // see [round.Manager.NoteHeldUp]
 }
 
 // New returns a port that is not yet serving.

@@ -109,21 +109,21 @@ type pendingConn struct {
 	tracker    *tracker
 	acceptedAt time.Time
 	waited     time.Duration // for its handler and its turn
+	turn       time.Duration // how long that took
 	hadTurn    atomic.Bool
 }
 
+// TurnTime returns how much of the port's time a caller's turn used. The context is as for [AwaitTurn].
+func TurnTime(ctx context.Context) time.Duration { return ctx.Value(pendingKey{}).(*pendingConn).turn }
+
 // HeldUp reports whether a caller that has had its turn was hindered by a busy port. That is so if it waited for
-// longer than limit, if it took that long and packets to it were lost, or if it was only lucky not to be evicted.
-// A slow line is not enough, and nor is a flood from a few other subnets. The context is as for [AwaitTurn].
+// longer than limit, or if it was only lucky not to be evicted. A slow or lossy line is not enough, since any caller
+// can feign that. Nor is a flood from a few other subnets. The context is as for [AwaitTurn].
 func HeldUp(ctx context.Context, limit time.Duration) bool {
 	c := ctx.Value(pendingKey{}).(*pendingConn)
-	resent := false
-	if time.Since(c.acceptedAt) > limit {
-		_, resent = kernelView(c.conn)
-	}
 	c.tracker.mu.Lock()
 	defer c.tracker.mu.Unlock()
-	return c.waited > limit || resent || c.evictedAt.After(c.acceptedAt) || c.tracker.loneEvictedAt.After(c.acceptedAt)
+	return c.waited > limit || c.evictedAt.After(c.acceptedAt) || c.tracker.loneEvictedAt.After(c.acceptedAt)
 }
 
 // subnetOf returns the addresses that one subscriber is likely to have.

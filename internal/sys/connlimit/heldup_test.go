@@ -4,10 +4,13 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
@@ -82,6 +85,34 @@ func TestOnlyABusyPortHoldsACallerUp(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Three lines of callers wait at a port whose limiter stands for a want of CPU. The first line's are members.
+func TestTurnsAddUpToTheTimeThatTheirCallersUsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		port := newTurns(2000)
+		port.limiter = rate.NewLimiter(100, 1)
+		take := func(l *line) time.Duration {
+			ctx := context.WithValue(t.Context(), pendingKey{}, &pendingConn{conn: caller{}, turns: port, line: l})
+			AwaitTurn(ctx, Needed)
+			return TurnTime(ctx)
+		}
+		var used [3]atomic.Int64
+		var callers sync.WaitGroup
+		for i := range used {
+			l := newLine()
+			for range 100 {
+				callers.Go(func() { used[i].Add(int64(take(l))) })
+			}
+		}
+		callers.Wait()
+		if members := time.Duration(used[0].Load()).Round(100 * time.Millisecond); members != time.Second {
+			t.Errorf("a third of the turns in 3 s took %v", members)
+		}
+		if time.Sleep(time.Minute); take(newLine()) != time.Second/2000 {
+			t.Error("a turn at an idle port is not the shortest")
+		}
+	})
 }
 
 func TestWhenEachSubnetHasOneCallerAnEvictionHoldsUpAll(t *testing.T) {

@@ -28,12 +28,12 @@ func hasHungUp(conn net.Conn) (hungUp bool) {
 	return hungUp
 }
 
-// kernelView returns how long ago the last byte reached the kernel, and whether the kernel has had to send anything twice.
-func kernelView(conn net.Conn) (sinceLastByte time.Duration, resent bool) {
+// sinceLastByte returns how long ago the last byte reached the kernel.
+func sinceLastByte(conn net.Conn) (since time.Duration) {
 	withSocket(conn, func(fd uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			sinceLastByte, resent = time.Duration(info.Last_data_recv)*time.Millisecond, info.Total_retrans > 0
+			since = time.Duration(info.Last_data_recv) * time.Millisecond
 		}
 	})
-	return sinceLastByte, resent
+	return since
 }

@@ -33,11 +33,10 @@ func TestAWaitInTheKernelsQueueHoldsACallerUp(t *testing.T) {
 	}
 }
 
-func TestLostPacketsHoldACallerUp(t *testing.T) {
+// The caller drops them itself.
+func TestTrapLostPacketsHoldNoCallerUp(t *testing.T) {
 	near, far, ctx := acceptAfter(t, 0)
-	if far.acceptedAt = time.Now().Add(-time.Hour); HeldUp(ctx, time.Second) {
-		t.Fatal("it is held up, though it is only slow")
-	}
+	far.acceptedAt = time.Now().Add(-time.Hour)
 	withSocket(near, func(fd uintptr) {
 		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 		if err := unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll); err != nil {
@@ -45,12 +44,15 @@ func TestLostPacketsHoldACallerUp(t *testing.T) {
 		}
 	})
 	far.conn.Write([]byte{0})
-	for began := time.Now(); !HeldUp(ctx, time.Second); time.Sleep(10 * time.Millisecond) {
+	for began, resent := time.Now(), false; !resent; time.Sleep(10 * time.Millisecond) {
+		withSocket(far.conn, func(fd uintptr) {
+			resent = must.Get(unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)).Total_retrans > 0
+		})
 		if time.Since(began) > time.Minute {
-			t.Fatal("the loss was not seen")
+			t.Fatal("no packet was sent again")
 		}
 	}
-	if HeldUp(ctx, 2*time.Hour) {
-		t.Error("it is held up, though the loss has cost it little")
+	if HeldUp(ctx, time.Second) {
+		t.Error("it is held up")
 	}
 }

@@ -11,4 +11,4 @@ import (
 
 func hasHungUp(net.Conn) bool { return false }
 
-func kernelView(net.Conn) (sinceLastByte time.Duration, resent bool) { return 0, false }
+func sinceLastByte(net.Conn) time.Duration { return 0 }

@@ -32,10 +32,24 @@ type turns struct {
 	line      *line
 	semaphore chan struct{}
 	limiter   *rate.Limiter
+	shortest  time.Duration // a turn at the full rate
+	lastEnded time.Time     // guarded by the semaphore
 }
 
 func newTurns(perSecond int) *turns {
-	return &turns{newLine(), make(chan struct{}, 1), rate.NewLimiter(rate.Limit(perSecond), turnBurst)}
+	return &turns{
+		line: newLine(), semaphore: make(chan struct{}, 1),
+		limiter: rate.NewLimiter(rate.Limit(perSecond), turnBurst), shortest: time.Second / time.Duration(perSecond),
+	}
+}
+
+// end ends the turn of a caller that has waited since some time, and returns how much of the port's time it used.
+// No two turns overlap, so these add up to how long the port was busy.
+func (t *turns) end(waitingSince time.Time) time.Duration {
+	now := time.Now()
+	took := min(now.Sub(waitingSince), now.Sub(t.lastEnded))
+	t.lastEnded = now
+	return max(took, t.shortest)
 }
 
 // pendingKey finds the pendingConn in a handler's context.
@@ -52,12 +66,12 @@ var errHungUp = errors.New("the caller has hung up")
 func AwaitTurn(ctx context.Context, rank Rank) error {
 	c, began := ctx.Value(pendingKey{}).(*pendingConn), time.Now()
 	return holding(ctx, []chan struct{}{c.line[rank], c.turns.line[rank], c.turns.semaphore}, func() error {
+		defer func() { c.turn = c.turns.end(began) }()
 		if hasHungUp(c.conn) {
 			return errHungUp
 		}
 		c.hadTurn.Store(true)
-		sinceHello, _ := kernelView(c.conn) // which includes the time in the kernel's own queue
-		c.waited = max(c.waited+time.Since(began), sinceHello)
+		c.waited = max(c.waited+time.Since(began), sinceLastByte(c.conn)) // which includes the kernel's own queue
 		// Everything that is ready to run goes first. That costs nothing while a core is idle.
 		runtime.Gosched()
 		return c.turns.limiter.Wait(ctx)
