@@ -196,3 +196,14 @@ The simulation's checker panicked at four seeds of 11,600. A server may now be a
 `TestADiskThatIsLostAsAnEraBeginsNeedsNoWord` stopped its server by failing a listener in the new era. It now holds it at the same point, just before its log runs, by a hook that does not depend on who owns the ports. It failed that way without the fix.
 
 A row of `TestStatusNamesLastCopies`, with two liars and four peers down, wanted no note. It now wants [a note that names no post](bugs/bug-1203-hidden-last-copy.md), and still fails if the liars' post is named.
+
+## Held-up members are weighed by the port's time
+
+The author of [that change](bugs/bug-1030-feigned-queue.md) wrote this list. Nobody else has checked it yet.
+
+| test | change |
+| --- | --- |
+| `TestLostPacketsHoldACallerUp` | **Reversed,** as `TestTrapLostPacketsHoldNoCallerUp`. Its caller drops the packets itself, which is the attack |
+| `round/heldup_test.go` | Each member now has a turn's length. The old cases have that of a port that serves 5,000 in a period, and want the same votes |
+| `TestTrapALargerCrowdTakesMoreHeldUpMembers` | Its cases of 4,096 are now of an eighth of the crowd. The floor is in the port's time |
+| `TestMembersWhoPretendToBeHeldUpAbortNoRound`, `TestAQueueThatLetsFewThroughThinsNoRound` | Their cases of 5,000 and 1,000 pass. Each has a new case, which is marked |

@@ -169,6 +169,27 @@ func (l *Ledger) PassedPending(round uint64, server int) bool {
 	return false
 }
 
+// A ShortItem is a pending item that its entry and three other servers have passed.
+type ShortItem struct {
+	Place  int
+	Others [federation.Faulty + 1]int
+}
+
+// OnePassShort returns those of a batch's items that a server's pass would make five. It reads a byte for each item.
+func (l *Ledger) OnePassShort(round uint64, batch [32]byte, server int) (short []ShortItem) {
+	r := l.unclosedRound(round)
+	if r == nil || r.tallyOf[batch] == nil {
+		return nil
+	}
+	t := r.tallyOf[batch]
+	for place, passes := range t.passes {
+		if passes.size() == federation.Quorum-1 && passes.has(t.Entry) && l.isUnpassed(r, t, place, server) {
+			short = append(short, ShortItem{place, [federation.Faulty + 1]int((passes &^ setOf(t.Entry)).servers())})
+		}
+	}
+	return short
+}
+
 // CountWanted counts those of the clients that a round [Ledger.Wants].
 func (l *Ledger) CountWanted(round uint64, clients []uint32) (all int, byNewsroom map[string]int) {
 	byNewsroom = map[string]int{}

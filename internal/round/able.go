@@ -31,6 +31,7 @@ func (h *Host) reportAble(ctx context.Context) {
 		if looks%looksPerAble == 0 && r != nil && r.isJudging() {
 			var able ledger.Able
 			h.Log.View(func(l *ledger.Ledger) { able = l.Able(bits.OnesCount32(troubles) <= looksKept/4) })
+			r.bypasses.start(r.Open) // an item lapses long before the deadline
 			h.Submit(able)
 		}
 	}

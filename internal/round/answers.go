@@ -203,13 +203,7 @@ func (a *answers) pass(b *batchState, body *batch.Batch, places []int) {
 	if b.body = body; r.batches.save(b) != nil {
 		return
 	}
-	pass := func(i int) {
-		b.passed.Add(places[i])
-		if b.answerAt.IsZero() {
-			b.answerAt, a.due = r.Now().Add(partialAnswerDelay), append(a.due, b)
-			a.changed.Broadcast()
-		}
-	}
+	pass := func(i int) { a.add(b, places[i]) }
 	if r.layout.Bodies == nil {
 		for i := range places {
 			pass(i)
@@ -222,6 +216,17 @@ func (a *answers) pass(b *batchState, body *batch.Batch, places []int) {
 		b.passing++
 		r.layout.Bodies.Judge(r.Open, b.Entry, headers, pass)
 		b.passing--
+	}
+}
+
+// add passes an item of a batch that is saved.
+func (a *answers) add(b *batchState, place int) {
+	if b.passed.Has(place) {
+		return
+	}
+	if b.passed.Add(place); b.answerAt.IsZero() {
+		b.answerAt, a.due = a.r.Now().Add(partialAnswerDelay), append(a.due, b)
+		a.changed.Broadcast()
 	}
 }
 

@@ -46,6 +46,8 @@ type batchState struct {
 
 	fetched, fromEntry bool // the body has been here; and so has the entry's own reply, with any packets
 	judgement
+	rootsBypassed bool
+	bodyBypassed  ledger.Places
 
 	loggedAt time.Time                  // when this server saw the roster in the ledger
 	hedgeAt  time.Time                  // from when others than the entry may be asked

@@ -21,6 +21,8 @@ type Bodies interface {
 	// that this server may pass, as soon as it may. The entry counts as lacking until Judge returns, which
 	// is when it has judged all that the round still wants, or ctx has ended. Many calls run at once.
 	Judge(ctx context.Context, entry int, headers []submission.Header, pass func(i int))
+	// Bypass is like Judge, for claims of which the entry has sent nothing. It makes one request of each holder.
+	Bypass(ctx context.Context, entry int, holders Holders, headers []submission.Header, pass func(i int))
 }
 
 // HandleOffer is [Manager.HandleUploads] for an upload with a body. It reads both, if the round wants them.

@@ -168,13 +168,13 @@ func (c *closing) awaitJudged(forLastTwo, longest time.Duration) bool {
 	due := slices.Clone(r.batches.active)
 	waiting, cancel := context.WithCancel(r.Open)
 	defer cancel()
-	r.batches.bypassEntries(waiting, due, forLastTwo/2)
 	for {
+		r.bypasses.start(waiting)
 		lacking, limit := r.batches.lacking(due), longest
 		if lacking <= federation.Faulty {
 			limit = forLastTwo
 		}
-		if lacking == 0 || r.Since(began) >= limit || c.vouched.failed() || !r.Sleep(r.Open, Tick/4) {
+		if lacking == 0 && !r.bypasses.areUnderWay() || r.Since(began) >= limit || c.vouched.failed() || !r.Sleep(r.Open, Tick/4) {
 			return lacking <= federation.Faulty
 		}
 	}

@@ -18,8 +18,9 @@ const (
 	heldUpShare = 8
 	// Those who came out in this round's time, and still missed it, must be more than the crowd divided by leftOutShare.
 	leftOutShare = 32
-	// longestTurn is the most that one member's turn counts for. A process that stands still is no long queue.
-	longestTurn = 100 * time.Millisecond
+	// longestTurn is the most that one member's turn counts for. Strangers can leave a port little processor
+	// time, and that must not let a few members abort a round. So it takes 750 at the usual period.
+	longestTurn = 10 * time.Millisecond
 )
 
 // HeldUp is a member that has just got a connection, after a front had kept it waiting.

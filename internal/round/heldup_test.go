@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 )
 
 // A queue is what the fronts report of a round, while the log runs well and the server has long been healthy.
@@ -49,7 +50,7 @@ func TestTrapAServerWhoseMembersStillQueueDoesNotVouch(t *testing.T) {
 		"it ended before":            {queue{members: 5000, each: 1, turn: slowTurn, last: -time.Hour, age: fed.Period}, closeVote},
 		"most came long ago":         {queue{members: 5000, each: 1, turn: slowTurn, last: time.Second, age: 3 * fed.Period}, closeVote},
 		"a port at its full rate":    {queue{members: 16_000, each: 1, turn: quickTurn, last: time.Second}, stallVote},
-		"the process stood still":    {queue{members: 70, each: 1, turn: time.Minute, last: time.Second}, closeVote},
+		"strangers starve the port":  {queue{members: 700, each: 1, turn: time.Minute, last: time.Second}, closeVote},
 		"a few come again and again": {queue{members: 1000, each: 10, turn: slowTurn, last: time.Second}, closeVote},
 	} {
 		withServer(t, name, func(s *testServer) {
@@ -103,23 +104,48 @@ func TestTrapALiarsRosterDoesNotHideWhoWasLeftOut(t *testing.T) {
 
 // The fronts are so slow that only a few members get through in a period.
 func TestAQueueThatLetsFewThroughThinsNoRound(t *testing.T) {
-	for _, members := range []int{1000, 100} {
-		withServer(t, fmt.Sprint(members), func(s *testServer) {
-			if got := (queue{members: members, each: 1, turn: fed.Period / time.Duration(members), last: time.Second}).vote(s); got != stallVote {
-				s.T.Errorf("it voted %#v", got)
+	for _, members := range []int{1000, 700} {
+		t.Run(fmt.Sprint(members), func(t *testing.T) {
+			if members < 750 {
+				knownbug.Mark(t, "unseen-queue")
 			}
+			withServer(t, "", func(s *testServer) {
+				if got := (queue{members: members, each: 1, turn: fed.Period / time.Duration(members), last: time.Second}).vote(s); got != stallVote {
+					s.T.Errorf("it voted %#v", got)
+				}
+			})
 		})
 	}
 }
 
 // The members get themselves held up, by calling all at once or behind strangers, and two of them send no upload.
-// They have used little of the port's time. Those who only lose packets on purpose are not even reported.
+// Nobody waits behind them. Those who only lose packets on purpose are not even reported.
 func TestMembersWhoPretendToBeHeldUpAbortNoRound(t *testing.T) {
-	for _, members := range []int{5000, 14_000} {
-		withServer(t, fmt.Sprint(members), func(s *testServer) {
-			if got := (queue{members: members, each: 3, turn: quickTurn, last: time.Second}).vote(s); got != closeVote {
-				s.T.Errorf("it voted %#v", got)
+	for _, members := range []int{5000, 14_000, 16_000} {
+		t.Run(fmt.Sprint(members), func(t *testing.T) {
+			if members > 15_000 { // they really fill the port for a long break
+				knownbug.Mark(t, "feigned-queue")
 			}
+			withServer(t, "", func(s *testServer) {
+				if got := (queue{members: members, each: 3, turn: quickTurn, last: time.Second}).vote(s); got != closeVote {
+					s.T.Errorf("it voted %#v", got)
+				}
+			})
 		})
 	}
+}
+
+// As with any other break, a server must be hindered for a quarter of the time to lose all of it.
+func TestABriefFloodOfMembersCostsALongRoundUnderAMinute(t *testing.T) {
+	usePeriod(t, 24*time.Hour)
+	withServer(t, "", func(s *testServer) {
+		for i := range 16_000 {
+			s.NoteHeldUp(round.HeldUp{Member: uint32(i), Turn: quickTurn})
+		}
+		for i, want := range []string{"judging", "judging", "serving"} {
+			if said := s.lastAble(func(int) {}); said != want {
+				s.T.Errorf("after %d s it says %s", 20*(i+1), said)
+			}
+		}
+	})
 }

@@ -370,6 +370,8 @@ func (l byteTable) Judge(ctx context.Context, entry int, headers []submission.He
 	}
 }
 
+func (byteTable) Bypass(context.Context, int, round.Holders, []submission.Header, func(int)) {}
+
 func (l byteTable) Prepare(_ *round.Bucket, held []submission.Held) bool {
 	l.s.Do(func() { l.s.prepared = append(l.s.prepared, held...) })
 	return held[0].Header.Claim[0] != 0

@@ -249,7 +249,7 @@ func TestCensorsGainNothingByAServerThatIsCutOffFromAnEntry(t *testing.T) {
 		"whole tables":  {federation.Whole, []int{2, 3, 4}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.kind == federation.Whole || len(c.reaches) <= federation.Faulty {
+			if len(c.reaches) <= federation.Faulty {
 				knownbug.Mark(t, "unnoticed-loss")
 			}
 			playQuiet(t, "", c.kind, 8, 2, func(w *testCluster) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
@@ -29,11 +30,22 @@ func newClaim(header *submission.Header, entry int) *claim {
 	return &claim{item{wire.ClaimID{Client: header.Client, Hash: header.Hash()}, entry}, header}
 }
 
+func (w *wholeTable) newClaims(headers []submission.Header, entry int) []*claim {
+	claims := make([]*claim, len(headers))
+	w.r.Unlocked(func() {
+		for i := range headers {
+			claims[i] = newClaim(&headers[i], entry)
+		}
+	})
+	return claims
+}
+
 // A heldFragment is this server's fragment of one claim. Its bytes are never changed.
 type heldFragment struct {
 	claim   [32]byte // the hash
 	bytes   []byte
-	rebuilt bool // it came from repair, so the header may not name it
+	rebuilt bool                   // it came from repair, so the header may not name it
+	lent    [federation.Size]uint8 // to each peer, before its admission
 }
 
 func (w *wholeTable) fragmentSize() int { return field.ElementSize * w.scheme.FragmentLen() }
@@ -72,7 +84,7 @@ func (w *wholeTable) needs(c *claim) bool {
 
 func (w *wholeTable) keep(c *claim, fragment []byte, rebuilt bool) {
 	if w.mayKeep(c) {
-		w.fragments[c.Client] = heldFragment{c.Hash, fragment, rebuilt}
+		w.fragments[c.Client] = heldFragment{claim: c.Hash, bytes: fragment, rebuilt: rebuilt}
 	}
 }
 
@@ -130,16 +142,20 @@ func (w *wholeTable) serveFragments(to int, m *wire.WantFragments, conn wire.Sen
 	w.reports[to-1] = report{w.r.Now(), time.Duration(m.Delay) * time.Millisecond}
 	for _, id := range m.Claims {
 		var fragment []byte
-		if m.Repair {
-			fragment = w.lend(id)
-		} else {
+		send := w.send
+		switch _, admitted := w.admitted[id.Client]; {
+		case !m.Repair:
 			w.r.AwaitLog(w.r.Unaudited)
 			fragment = w.cut(id, to)
+		case admitted:
+			fragment = w.lend(id)
+		default:
+			fragment, send = w.lendPending(id, to), w.sendPaced
 		}
 		if fragment == nil {
 			continue
 		}
-		if err := w.send(to, conn, &wire.Fragment{Client: id.Client, Bytes: fragment}); err != nil {
+		if err := send(to, conn, &wire.Fragment{Client: id.Client, Bytes: fragment}); err != nil {
 			return err
 		}
 		wire.Recycle(fragment)

@@ -48,12 +48,7 @@ func (s *source) delay(now time.Time) time.Duration {
 
 // Judge passes each contribution at once, and each claim whose fragment the server has, or gets from the entry.
 func (w *wholeTable) Judge(ctx context.Context, entry int, headers []submission.Header, pass func(i int)) {
-	claims := make([]*claim, len(headers))
-	w.r.Unlocked(func() {
-		for i := range headers {
-			claims[i] = newClaim(&headers[i], entry)
-		}
-	})
+	claims := w.newClaims(headers, entry)
 	var places []int
 	for i, c := range claims {
 		if isContributor(c.Client) {
@@ -135,6 +130,7 @@ func (w *wholeTable) pull(entry int, claims []*claim) error {
 		if w.isValid(c, w.r.Self, fragment) {
 			w.keep(c, fragment, false)
 		} else {
+			w.spoilt[c.item] = true
 			w.r.Monitor.Count(round.Rejected)
 		}
 		return nil

@@ -49,16 +49,12 @@ func (w *wholeTable) rebuild(ctx context.Context, claims []*claim) {
 		Done: func() bool { return len(w.missing(claims)) == 0 },
 		Request: func(ctx context.Context, from int, progress func()) bool {
 			asked, helped := w.missing(claims), 0
-			err := w.fetch(ctx, from, true, asked, func(c *claim, fragment []byte) error {
-				if !w.isValid(c, from, fragment) {
-					return w.r.ReportLie(from, round.LieRepair, w.r.Number)
-				}
+			err := w.borrow(ctx, from, asked, func(c *claim, fragment field.Vector) {
 				helped++
-				if collected[c][from] = field.Elements(fragment); len(collected[c]) == fragmentsToRebuild {
+				if collected[c][from] = fragment; len(collected[c]) == fragmentsToRebuild {
 					w.keepRebuilt(c, maps.Clone(collected[c]))
 					progress()
 				}
-				return nil
 			})
 			w.repairFailures[from-1]++
 			if err == nil && helped > 0 { // a trickle is no help
@@ -66,6 +62,17 @@ func (w *wholeTable) rebuild(ctx context.Context, claims []*claim) {
 			}
 			return helped == len(asked)
 		},
+	})
+}
+
+// borrow asks a peer for its own fragments of some claims, and gives take those that the headers name.
+func (w *wholeTable) borrow(ctx context.Context, from int, claims []*claim, take func(*claim, field.Vector)) error {
+	return w.fetch(ctx, from, true, claims, func(c *claim, fragment []byte) error {
+		if !w.isValid(c, from, fragment) {
+			return w.r.ReportLie(from, round.LieRepair, w.r.Number)
+		}
+		take(c, field.Elements(fragment))
+		return nil
 	})
 }
 
@@ -92,12 +99,8 @@ func (w *wholeTable) peersToAsk() []int {
 // lend returns a copy of this server's fragment of an admitted claim, or nil. A rebuilt fragment is lent
 // only if its header names it. Otherwise the peer would take this server for a liar.
 func (w *wholeTable) lend(id wire.ClaimID) []byte {
-	a, admitted := w.admitted[id.Client]
-	if !admitted {
-		return nil
-	}
 	fragment := slices.Clone(w.fragment(id)) // the round may end, and reuse its memory
-	if w.fragments[id.Client].rebuilt && !w.isValid(a.claim, w.r.Self, fragment) {
+	if w.fragments[id.Client].rebuilt && !w.isValid(w.admitted[id.Client].claim, w.r.Self, fragment) {
 		return nil
 	}
 	return fragment

@@ -65,14 +65,18 @@ func (w *wholeTable) adjustUplink() {
 	}
 }
 
-// send sends a fragment or a sum, within the peer's budget and the uplink's rate. No peer gets more than
-// its fair part of the rate, however many requests it makes.
+// send sends a fragment or a sum, within the peer's budget.
 func (w *wholeTable) send(to int, conn wire.Sender, m *wire.Fragment) error {
-	u, ctx := w.uplink, w.r.Alive
 	// An honest peer pulls each fragment once and repairs it once, unless a connection breaks.
 	if w.sent[to-1]++; w.sent[to-1] > 2*(len(w.invited)+len(w.admitted)) {
-		w.r.WaitToResend(ctx, to, len(m.Bytes))
+		w.r.WaitToResend(w.r.Alive, to, len(m.Bytes))
 	}
+	return w.sendPaced(to, conn, m)
+}
+
+// sendPaced keeps to the uplink's rate. No peer gets more than its fair part of that, however many requests it makes.
+func (w *wholeTable) sendPaced(to int, conn wire.Sender, m *wire.Fragment) error {
+	u, ctx := w.uplink, w.r.Alive
 	if w.r.Acquire(ctx, &u.slots[to-1]) {
 		u.bytesSent += len(m.Bytes)
 		if delay := u.limiter.ReserveN(w.r.Now(), len(m.Bytes)).DelayFrom(w.r.Now()); delay > 0 {

@@ -63,6 +63,7 @@ type wholeTable struct {
 
 	fragments map[uint32]heldFragment // by client
 	pulls     map[item]*pull          // also those that were answered, so that each is asked for once
+	spoilt    map[item]bool           // the entry has sent a wrong fragment
 	sources   [federation.Size]source
 	sent      [federation.Size]int // by peer: fragments and sums
 	reports   [federation.Size]report
@@ -84,7 +85,7 @@ func (k *kind) NewTable(r *round.Round) round.Table {
 	w := &wholeTable{
 		kind: k, r: r, scheme: upload.For(r.Federation.ID(), r.Number, r.Terms),
 		invited: map[uint32]int{}, bodies: map[uint32]body{}, fragments: map[uint32]heldFragment{},
-		pulls: map[item]*pull{}, admitted: map[uint32]admission{}, buckets: map[int]*bucket{},
+		pulls: map[item]*pull{}, spoilt: map[item]bool{}, admitted: map[uint32]admission{}, buckets: map[int]*bucket{},
 	}
 	w.scheme.Sheet, w.factors = k.rescue.Shape, k.rescue.TableFrom(r, int(tally.Steps))
 	w.maxBodies = maxBodyBytes / field.ElementSize / w.scheme.Shape.Len()
@@ -206,6 +207,7 @@ func (w *wholeTable) Forget() {
 	clear(w.admitted)
 	clear(w.buckets)
 	clear(w.pulls)
+	clear(w.spoilt)
 	clear(w.sources[:])
 	w.savedSums, w.auditResult, w.sum = nil, nil, nil
 }

@@ -28,21 +28,37 @@ The others see just the same when a member has spoilt its packets for three hone
 Batches have since replaced forwards, and a server knows which entries it lacks. It still vouches beside two, since those may lie. So a dealing at such an entry stayed at four passes.
 
 Nobody need be named. Three holders can give server 5 its roots, and its pass then means what it always did. If the holders are two liars and too few others, no roots come, and nothing changes.
-So after the deadline a server [bypasses](../../docs/protocol/round.md#closing) an entry that has not replied.
+So after the deadline a server [bypasses](../../docs/protocol/round.md#bypassing-an-entry) an entry that has not replied.
 
 The first design asked 2 s after each roster, again and again. A model that reviewed it showed that this would load every rush of dealings, and let liars use up a server's quota of answers. So there is one request for each entry and round.
 
+## The fix, for whole tables, long rounds and many dealings
+
+- **Fragments** are rebuilt from the three other passers', for claims that lack only this server's pass. A review had refused to do that for any pending claim: a liar could spend the lenders' links and budgets just when admitted claims need them.
+  Now each success admits the claim, which a liar could have had repaired anyway. The requests have their own slots and a total for each entry, and lenders do not count them in the budget for repairs.
+  This also covers an entry that has lost a body after three peers pulled it.
+- **Long rounds** bypass whenever the server says Able, and so before an item lapses.
+- **Over 4,096 dealings** take more requests. A bypass also begins at the deadline for a roster that is old by then, which doubles its time.
+
+A second review asked for a new look at each claim until the wait ends, since liars can hold back the fourth pass. It asked for one more answer at most, and for a bound on the bytes. Those are built.
+It also asked that repairs have strict priority. Liars can keep a repair going at all times, and would so switch the bypass off. So beside a repair a bypass has one request for each entry, against the repairs' twelve.
+
+Our first lender gave each fragment once. A lying entry that also has the victim's body could have used that up, so it is once for each of three entries.
+
 ## Cost
 
-Nothing while entries reply. Otherwise up to about 2 MB from each of five peers, for each such entry. The close's time limits are as they were.
+Nothing while entries reply. Otherwise about 550 bytes from each of five peers for each pending dealing. With whole tables, a lying entry and members can make a server fetch three fragments for each of 128 claims, and for a 32nd of the crowd.
+The close's time limits are as they were. These figures are calculated.
 
 ## What is left
 
-- **Two broken links.** Two holders cannot repair. Server 5 would have to reach the others through a peer.
-- **Over 4,096 pending dealings** at that entry. More would share the budgets of admitted dealings.
-- **Long rounds,** in which an item lapses before the deadline.
-- **Whole tables.** The same can be done for fragments, if a rebuilt one is checked against the header. The review refused that design: a liar could spend the lenders' links just when admitted claims need them, and abort a round with two faults. It needs a small budget of its own, and was not built.
+**Two broken links at one server.** Say that 5 reaches neither 1 nor 2, the item has the passes of 1 to 4, and 6 and 7 censor. In another run 1 and 2 lie and ignore 5, and a member has spoilt its upload for the honest 6 and 7.
+Servers 3, 4 and 5 see the same in both, and the log can be the same. Admitting the item gives up the second round, since two honest holders cannot repair. Aborting lets two liars abort any round.
+So no rule for vouching or naming mends this. Server 5 must get its own part from 1 or 2, through a tunnel that 3 or 4 carries. That needs a new message, and was not built.
+
+**Junk ahead of the victim.** Members' items look like the victim's until they are rebuilt. So enough of them use up any bound: over 32,768 dealings, or over the total for fragments.
 
 ## Test
 
-`TestCensorsGainNothingByLossesThatNobodyNotices` published 6 of 8 without the fix. In `TestCensorsGainNothingByAServerThatIsCutOffFromAnEntry`, the cases of two holders and of whole tables are marked `unnoticed-loss`.
+`TestCensorsGainNothingByLossesThatNobodyNotices` published 6 of 8 without the first fix, and `TestCensorsGainNothingByAServerThatIsCutOffFromAnEntry` did with whole tables without the second. Its case of two holders is still marked `unnoticed-loss`.
+The files `bypass_test.go` in `internal/round` and `internal/whole` have long rounds, many dealings, and the bounds.

@@ -62,7 +62,7 @@ Members can pretend to be held up. Over 4,096, who are also over an eighth of th
 ## Test
 
 `TestTrapAServerWhoseMembersStillQueueDoesNotVouch` and `TestAFullQueueFinishesTheHandshakesThatItBegins` fail without the fixes.
-`TestOnlyABusyPortHoldsACallerUp`, `TestAWaitInTheKernelsQueueHoldsACallerUp`, `TestLostPacketsHoldACallerUp` and `TestAFrontReportsTheMembersThatItHeldUp` have the evidence. No drill in CI sets the rule off.
+`TestOnlyABusyPortHoldsACallerUp`, `TestAWaitInTheKernelsQueueHoldsACallerUp` and `TestAFrontReportsTheMembersThatItHeldUp` have the evidence. No drill in CI sets the rule off.
 
 The scenarios passed, and so did `fronts`, `restart`, `outage`, `strangers`, `floods`, `exhaust` and `starve`. Two drills failed while other drills and tests shared their seven cores. The new rule fired in neither.
 
