@@ -3,6 +3,8 @@ package scenario
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
 )
 
 // Every client deals in period 1. From then on three passes admit it, so two liars cannot use a
@@ -22,6 +24,15 @@ func TestABrokenLinkBesideTwoLiarsAbortsNoRound(t *testing.T) {
 	scenario{periods: 2, outcomes: "published published", faults: []fault{
 		ofLinks("", nil, broken).during(2.1, 3.3), withhold.by(6, 7).from(2), censor.by(6, 7).from(2),
 	}}.play(t)
+}
+
+// Each client gives its three bodies to the censors and server 1.
+func TestTwoCensorsBesideABrokenLinkKeepNoWholeTableOut(t *testing.T) {
+	broken := trouble{broken: true, affects: func(l link) bool { return l.joins([]int{1}, []int{5}) }}
+	others := trouble{broken: true, affects: func(l link) bool { return l.from >= firstClient && !l.touches([]int{1, 6, 7}) }}
+	scenario{periods: 2, outcomes: "published published", faults: []fault{
+		ofLinks("", nil, others).during(1.85, 3), ofLinks("", nil, broken).during(2.1, 3.3), censor.by(6, 7).from(2),
+	}}.playWith(t, federation.Whole)
 }
 
 // Server 5's requests reach only the censors. No honest peer can tell.

@@ -304,3 +304,28 @@ func TestAnEarlierListOfUnpassedItemsServesWhileItsKindsDo(t *testing.T) {
 	w.submit(Answers{3, []Answer{{hash, earlier}}}, 6)
 	expect("after the server's passes", false)
 }
+
+func TestWhichItemsAreOnePassShort(t *testing.T) {
+	for name, c := range map[string]struct {
+		passers []int
+		want    []ShortItem
+	}{
+		"the entry and three": {[]int{1, 2, 3, 4}, []ShortItem{{1, [3]int{1, 3, 4}}}},
+		"the entry and two":   {[]int{1, 2, 3}, nil},
+		"four others":         {[]int{1, 3, 4, 6}, nil},
+		"the asker is one":    {[]int{1, 2, 3, 5}, nil},
+	} {
+		w := dealtLedger(t, federationtest.Options{}, 2)
+		answers := w.pass(2, roster(3, dealers(1, 2, 'x')), c.passers...)
+		w.pass(3, roster(3, dealers(1, 1, 'y')), 1, 2, 3, 4, 5) // client 1 gets in elsewhere
+		if got := w.OnePassShort(3, answers.Answers[0].Batch, 5); !slices.Equal(got, c.want) {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
+
+func TestPlacesHaveNoneBeyondTheirEnd(t *testing.T) {
+	if places := (Places{0xff}); !places.Has(7) || places.Has(8) {
+		t.Error("want the places 0 to 7")
+	}
+}

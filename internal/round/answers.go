@@ -221,9 +221,6 @@ func (a *answers) pass(b *batchState, body *batch.Batch, places []int) {
 
 // add passes an item of a batch that is saved.
 func (a *answers) add(b *batchState, place int) {
-	if b.passed.Has(place) {
-		return
-	}
 	if b.passed.Add(place); b.answerAt.IsZero() {
 		b.answerAt, a.due = a.r.Now().Add(partialAnswerDelay), append(a.due, b)
 		a.changed.Broadcast()

@@ -2,12 +2,14 @@ package round_test
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/batch"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -100,4 +102,47 @@ func TestTrapABypassLeavesThePeersBudgetsToRepairs(t *testing.T) {
 			}
 		})
 	})
+}
+
+// A claim of zero has a body that does not come.
+func TestWhichBodiesAreBypassed(t *testing.T) {
+	for name, c := range map[string]struct {
+		clients, want int
+		claim         byte
+		change        func(*testServer)
+	}{
+		"each once":         {20, 20, 0, nil},
+		"a lying entry's":   {150, 128, 0, nil},
+		"one that has come": {1, 0, 'a', func(s *testServer) { s.censored = true }},
+		"a batch not saved": {1, 0, 0, func(s *testServer) { s.DiskFull.Store(true) }},
+		"a false claim":     {2, 1, 0, nil},
+	} {
+		withServer(t, name, func(s *testServer) {
+			var subs []*submission.Submission
+			for client := range uint32(c.clients) {
+				s.Apply(s.Enrolment(client+1), 2)
+				subs = append(subs, s.seal(newSubmission(client+1, c.claim)))
+			}
+			if c.change != nil {
+				c.change(s)
+			}
+			if name == "a false claim" {
+				subs[0].Packets[0][0]++
+			}
+			s.log(s.post(pack(2, subs...)).passAll(), 2, 3, 4, 5)
+			s.vote(silence(0, 0))
+			s.Do(func() {
+				all, last := 0, time.Time{}
+				for _, at := range slices.SortedFunc(maps.Keys(s.bypassed), time.Time.Compare) {
+					if s.bypassed[at] > 16 || at.Sub(last) < time.Second/2 {
+						s.T.Errorf("it asked for %d, %v after the last request", s.bypassed[at], at.Sub(last))
+					}
+					all, last = all+s.bypassed[at], at
+				}
+				if all != c.want {
+					s.T.Errorf("it asked for %d", all)
+				}
+			})
+		})
+	}
 }

@@ -63,7 +63,8 @@ type testServer struct {
 	declined []uint64 // the rounds for which it has not vouched
 	backlog  []int    // the entries whose bodies are still on their way
 	prepared []submission.Held
-	texts    bool // whether they were opened
+	bypassed map[time.Time]int // how many claims at each time
+	texts    bool              // whether they were opened
 }
 
 // withServer runs a test with round 2 filling, and clients 1 and 2 enrolled.
@@ -78,7 +79,7 @@ func withServerAfter(t *testing.T, name string, before, test func(*testServer)) 
 			secret, public := submission.GenerateSealingKey()
 			s := &testServer{Host: roundtest.NewHost(t, fed), secret: must.Get(submission.ParseSealingSecret(secret)),
 				archive: must.Get(archive.Open(t.TempDir(), fed.Federation)), bulletin: recordtest.New(fed),
-				audit: make(chan record.Verdict, 1), offered: map[[32]byte]map[int]*wire.Batch{}}
+				audit: make(chan record.Verdict, 1), offered: map[[32]byte]map[int]*wire.Batch{}, bypassed: map[time.Time]int{}}
 			defer s.archive.Close()
 			s.Reply = s.reply
 			config := s.Config(1)
@@ -370,7 +371,11 @@ func (l byteTable) Judge(ctx context.Context, entry int, headers []submission.He
 	}
 }
 
-func (byteTable) Bypass(context.Context, int, round.Holders, []submission.Header, func(int)) {}
+// Bypass takes half a second, and passes nothing.
+func (l byteTable) Bypass(ctx context.Context, _ int, _ round.Holders, headers []submission.Header, _ func(int)) {
+	l.s.Do(func() { l.s.bypassed[l.r.Now()] += len(headers) })
+	l.r.Sleep(ctx, time.Second/2)
+}
 
 func (l byteTable) Prepare(_ *round.Bucket, held []submission.Held) bool {
 	l.s.Do(func() { l.s.prepared = append(l.s.prepared, held...) })

@@ -61,4 +61,5 @@ So no rule for vouching or naming mends this. Server 5 must get its own part fro
 ## Test
 
 `TestCensorsGainNothingByLossesThatNobodyNotices` published 6 of 8 without the first fix, and `TestCensorsGainNothingByAServerThatIsCutOffFromAnEntry` did with whole tables without the second. Its case of two holders is still marked `unnoticed-loss`.
+With real servers in virtual time, `TestTwoCensorsBesideABrokenLinkKeepNoWholeTableOut` published 18 of 20 without it.
 The files `bypass_test.go` in `internal/round` and `internal/whole` have long rounds, many dealings, and the bounds.
