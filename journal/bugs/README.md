@@ -394,3 +394,4 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1205](bug-1205-serving-before-repairing.md) | A restored server said `serving` for a moment before `repairing` |
 | [1206](bug-1206-losses-without-a-fix.md) | Three suspected losses: one is gone, and two have no fix |
 | [1207](bug-1207-each-call-fails.md) | A failed read of the log passed for no log, and other finds of failing each call |
+| [1281](bug-1281-desk-dates-went-back.md) | After a moment of wrong clocks, a desk's searches by date stayed wrong |

@@ -1,9 +1,10 @@
 // Package index is the desk's search index, in SQLite's FTS5. It holds nothing that cannot be made
 // again from the archive.
 //
-// Its unit is a line: all the copies of one text on one day, in UTC. A line is numbered by the place
+// Its unit is a line: all the copies of one text in one stretch. A stretch is rounds that follow each other and have
+// one date, in UTC. That is a whole day, unless the servers' clocks were wrong. A line is numbered by the place
 // of its first copy. So a search reads lines newest first and stops when its page is full, dates are
-// a range of numbers, and a flood of one text costs a search one line a day.
+// ranges of numbers, and a flood of one text costs a search one line a day.
 package index
 
 import (
@@ -27,14 +28,14 @@ import (
 )
 
 // format changes with the tables, and with the terms that any text has. An index of another format is made again.
-const format = "4, Unicode " + unicode.Version + " and " + norm.Version
+const format = "5, Unicode " + unicode.Version + " and " + norm.Version
 
 const schema = `
 CREATE TABLE about (format TEXT NOT NULL);
 CREATE TABLE rounds (round INTEGER PRIMARY KEY, closed INTEGER NOT NULL);
-CREATE TABLE days (day INTEGER PRIMARY KEY, round INTEGER NOT NULL); -- the first round of each
-CREATE TABLE lines (id INTEGER PRIMARY KEY, day INTEGER NOT NULL, hash INTEGER NOT NULL, copies INTEGER NOT NULL, text BLOB NOT NULL);
-CREATE INDEX lines_by_text ON lines (day, hash); -- the day comes first, so that writes stay close together
+CREATE TABLE stretches (stretch INTEGER PRIMARY KEY, day INTEGER NOT NULL); -- each is numbered by its first round
+CREATE TABLE lines (id INTEGER PRIMARY KEY, stretch INTEGER NOT NULL, hash INTEGER NOT NULL, copies INTEGER NOT NULL, text BLOB NOT NULL);
+CREATE INDEX lines_by_text ON lines (stretch, hash); -- the stretch comes first, so that writes stay close together
 CREATE TABLE repeats (id INTEGER PRIMARY KEY, line INTEGER NOT NULL); -- every copy but a line's first
 CREATE INDEX repeats_by_line ON repeats (line);
 CREATE TABLE gaps (id INTEGER PRIMARY KEY); -- posts whose texts are not here

@@ -54,13 +54,20 @@ func someSearch(r *rand.Rand, depth int) string {
 }
 
 // Texts repeat within days and across them, and are taken out and put back.
-func TestEveryAnswerIsThatOfAPlainScan(t *testing.T) {
+func TestEveryAnswerIsThatOfAPlainScan(t *testing.T) { compareWithAScan(t, nil) }
+
+// Wrong clocks date a round ahead of those that follow it, or behind those before it.
+func TestEveryAnswerIsRightWhereDatesGoBack(t *testing.T) {
+	compareWithAScan(t, map[uint64]int{1: 400, 4: 1, 7: -1, 10: -400})
+}
+
+func compareWithAScan(t *testing.T, daysWrong map[uint64]int) {
 	t.Parallel()
 	const rounds, posts = 12, 12
 	x, r := opened(t, filepath.Join(t.TempDir(), "a b?c#d%20")), rand.New(rand.NewPCG(1, 1))
 	var whole, held []Round
 	for n := range uint64(rounds) {
-		round := Round{Number: n, Closed: desktest.Start.Add(time.Duration(n) * 8 * time.Hour)}
+		round := Round{Number: n, Closed: desktest.Start.Add(time.Duration(n)*8*time.Hour).AddDate(0, 0, daysWrong[n])}
 		for range posts {
 			round.Texts = append(round.Texts, someWords(r, 3))
 		}
@@ -170,7 +177,7 @@ func TestTheFormatChangesWithTheTerms(t *testing.T) {
 		text.WriteString("a" + string(r))
 	}
 	got := fmt.Sprintf("%s: %.8x", format, sha256.Sum256([]byte(document(text.String()+" والوزير للوزير"))))
-	if want := "4, Unicode 15.0.0 and 15.0.0: f17258faf4fe2629"; got != want {
+	if want := "5, Unicode 15.0.0 and 15.0.0: f17258faf4fe2629"; got != want {
 		t.Errorf("got %q: if only the hash has changed, raise the number in format", got)
 	}
 }

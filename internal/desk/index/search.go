@@ -21,7 +21,7 @@ type Copy struct {
 // A Hit is a text that was found.
 type Hit struct {
 	Text   string
-	Copy       // the first, on the last day within the search's dates that has one
+	Copy       // the first, in the last stretch within the search's dates that has one
 	Copies int // within those dates
 }
 
@@ -51,13 +51,13 @@ func (x *Index) Search(ctx context.Context, s Search) (hits []Hit, err error) {
 		order = "ASC"
 	}
 	err = transact(ctx, x.readers, func(t *transaction) {
-		low, high := max(t.startOf(from), idOf(s.After)), t.startOf(before)
+		low, high := idOf(s.After), int64(math.MaxInt64)
 		if s.Until != (archive.Place{}) {
-			high = min(high, idOf(s.Until))
+			high = idOf(s.Until)
 		}
 		var id int64
 		var text string
-		for _, span := range s.spans() {
+		for _, span := range s.spans(t.dated(from, before)) {
 			for range t.each(into{&id, &text}, `SELECT id, text FROM search CROSS JOIN lines ON id = search.rowid
 				WHERE search MATCH ? AND search.rowid > ? AND search.rowid < ? ORDER BY search.rowid `+order,
 				match(s.Expr), max(low, span.after), min(high, span.before)) {
@@ -66,7 +66,7 @@ func (x *Index) Search(ctx context.Context, s Search) (hits []Hit, err error) {
 					continue
 				}
 				if hit := t.hit(key, from, before); idOf(hit.Place) < id {
-					// A text's hash leads to this line, or to a later day's.
+					// A text's hash leads to this line, or to a later stretch's.
 					t.err = cmp.Or(t.err, errAltered)
 				} else if idOf(hit.Place) == id {
 					if hits = append(hits, hit); len(hits) == s.Limit {
@@ -82,13 +82,17 @@ func (x *Index) Search(ctx context.Context, s Search) (hits []Hit, err error) {
 // A span is the lines between two numbers.
 type span struct{ after, before int64 }
 
-// spans returns those that Among allows, in the order of the search.
-func (s Search) spans() (spans []span) {
+// spans returns the parts of some spans that Among allows, in the order of the search.
+func (s Search) spans(within []span) (spans []span) {
 	if s.Among == nil {
-		return []span{{0, math.MaxInt64}}
+		spans = within
 	}
 	for _, place := range s.Among {
-		if id, last := idOf(place), len(spans)-1; last >= 0 && spans[last].before == id {
+		id := idOf(place)
+		if !slices.ContainsFunc(within, func(w span) bool { return w.after < id && id < w.before }) {
+			continue
+		}
+		if last := len(spans) - 1; last >= 0 && spans[last].before == id {
 			spans[last].before++
 		} else {
 			spans = append(spans, span{id - 1, id + 1})
@@ -100,13 +104,20 @@ func (s Search) spans() (spans []span) {
 	return spans
 }
 
-// startOf returns a number between the posts of earlier days and all the others.
-func (t *transaction) startOf(day int64) int64 {
-	var round uint64
-	if !t.get(into{&round}, `SELECT round FROM days WHERE day >= ? ORDER BY day`, day) {
-		return math.MaxInt64
+// dated returns the spans that have the posts of a range of days, in order.
+func (t *transaction) dated(from, before int64) (spans []span) {
+	var first archive.Place
+	var day int64
+	inside := false
+	for range t.each(into{&first.Round, &day}, `SELECT stretch, day FROM stretches ORDER BY stretch`) {
+		was := inside
+		if inside = from <= day && day < before; inside && !was {
+			spans = append(spans, span{idOf(first), math.MaxInt64})
+		} else if was && !inside {
+			spans[len(spans)-1].before = idOf(first)
+		}
 	}
-	return idOf(archive.Place{Round: round})
+	return spans
 }
 
 // hit folds a text's lines in a range of days.
@@ -115,8 +126,8 @@ func (t *transaction) hit(key Key, from, before int64) (hit Hit) {
 	var copies int
 	var text string
 	for range t.each(into{&id, &closed, &copies, &text}, `SELECT id, closed, copies, text
-		FROM days CROSS JOIN lines USING (day) CROSS JOIN rounds ON rounds.round = id >> ?
-		WHERE days.day >= ? AND days.day < ? AND hash = ? ORDER BY days.day`, postBits, from, before, key.short()) {
+		FROM stretches CROSS JOIN lines USING (stretch) CROSS JOIN rounds ON rounds.round = id >> ?
+		WHERE day >= ? AND day < ? AND hash = ? ORDER BY stretches.stretch`, postBits, from, before, key.short()) {
 		if KeyOf(text) == key {
 			hit = Hit{text, copyAt(id, closed), hit.Copies + copies}
 		}
@@ -140,7 +151,7 @@ func (x *Index) Find(ctx context.Context, keys ...Key) (hits []Hit, err error) {
 func (x *Index) Copies(ctx context.Context, text string, after archive.Place, limit int) (copies []Copy, err error) {
 	err = transact(ctx, x.readers, func(t *transaction) {
 		var line, id, closed int64
-		for range t.each(into{&line}, `SELECT id FROM days CROSS JOIN lines USING (day) WHERE hash = ? AND text = ? ORDER BY days.day`,
+		for range t.each(into{&line}, `SELECT id FROM stretches CROSS JOIN lines USING (stretch) WHERE hash = ? AND text = ? ORDER BY stretches.stretch`,
 			KeyOf(text).short(), []byte(text)) {
 			for range t.each(into{&id}, `SELECT ?1 AS id WHERE ?1 > ?2 UNION ALL SELECT id FROM repeats WHERE line = ?1 AND id > ?2
 				ORDER BY id LIMIT ?3`, line, idOf(after), limit-len(copies)) {

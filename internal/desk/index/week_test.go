@@ -115,8 +115,12 @@ func scan(rounds uint64, round func(uint64) Round, queries []query.Query, limit 
 	for i := range found {
 		found[i] = map[string]Hit{}
 	}
+	date, lastOfDate := "", uint64(0) // the newest round from which the date has not changed
 	for n := rounds; n > 0; n-- {
 		r := round(n - 1)
+		if d := r.Closed.Format(time.DateOnly); d != date {
+			date, lastOfDate = d, r.Number
+		}
 		for post, text := range slices.Backward(r.Texts) {
 			words := query.Words(text)
 			for i, q := range queries {
@@ -124,7 +128,7 @@ func scan(rounds uint64, round func(uint64) Round, queries []query.Query, limit 
 				if text == "" || !seen && len(found[i]) >= limit+slack || !desktest.Matches(q, words, r.Closed) {
 					continue
 				}
-				if !seen || hit.Closed.YearDay() == r.Closed.YearDay() {
+				if !seen || hit.Round <= lastOfDate {
 					hit.Copy = Copy{archive.Place{Round: r.Number, Post: post + 1}, r.Closed}
 				}
 				found[i][text] = Hit{text, hit.Copy, hit.Copies + 1}

@@ -32,29 +32,31 @@ func (t *transaction) addRound(r Round) {
 	if !known {
 		t.exec(`INSERT INTO rounds VALUES (?, ?)`, r.Number, r.Closed.Unix())
 	}
-	if !t.get(into{new(int)}, `SELECT 1 FROM days WHERE day >= ?`, dayOf(r.Closed)) {
-		t.exec(`INSERT INTO days VALUES (?, ?)`, dayOf(r.Closed), r.Number)
-	}
+	var stretch uint64
 	var day int64
-	t.get(into{&day}, `SELECT max(day) FROM days WHERE round <= ?`, r.Number)
+	begun := t.get(into{&stretch, &day}, `SELECT stretch, day FROM stretches WHERE stretch <= ? ORDER BY stretch DESC`, r.Number)
+	if !known && (!begun || day != dayOf(r.Closed)) {
+		stretch = r.Number
+		t.exec(`INSERT INTO stretches VALUES (?, ?)`, stretch, dayOf(r.Closed))
+	}
 	for i, text := range r.Texts {
 		switch id := idOf(archive.Place{Round: r.Number, Post: i + 1}); {
 		case !known && text == "":
 			t.exec(`INSERT INTO gaps VALUES (?)`, id)
 		case !known:
-			t.addPost(id, day, text)
+			t.addPost(id, stretch, text)
 		case text != "" && t.get(into{new(int)}, `SELECT 1 FROM gaps WHERE id = ?`, id):
 			t.exec(`DELETE FROM gaps WHERE id = ?`, id)
-			t.addPost(id, day, text)
+			t.addPost(id, stretch, text)
 		}
 	}
 }
 
-func (t *transaction) addPost(id, day int64, text string) {
+func (t *transaction) addPost(id int64, stretch uint64, text string) {
 	var line int64
 	hash := KeyOf(text).short()
-	if !t.get(into{&line}, `SELECT id FROM lines WHERE day = ? AND hash = ? AND text = ?`, day, hash, []byte(text)) {
-		t.exec(`INSERT INTO lines VALUES (?, ?, ?, 1, ?)`, id, day, hash, []byte(text))
+	if !t.get(into{&line}, `SELECT id FROM lines WHERE stretch = ? AND hash = ? AND text = ?`, stretch, hash, []byte(text)) {
+		t.exec(`INSERT INTO lines VALUES (?, ?, ?, 1, ?)`, id, stretch, hash, []byte(text))
 		t.addTerms(id, text)
 		return
 	}
