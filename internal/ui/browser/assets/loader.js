@@ -98,6 +98,11 @@
     } else if (data.news === "ready") {
       if (!ready) start("");
       ready = true;
+    } else if (data.news === "running") {
+      if (frame.isConnected || !$("progress").hidden) return;
+      invitation = "";
+      $("unlock").reset();
+      start("");
     } else if (data.news === "loading") {
       if ($("progress").hidden) show("loading", "progress");
       $("progress").value = data.bytes;

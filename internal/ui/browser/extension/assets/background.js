@@ -80,10 +80,12 @@
 
   // For an order that stops the client. The popup that gave it may close before the answer.
   async function callAndRestart(message) {
+    announce({ news: "starting" }); // or other pages would take the stop for a failure
     const answer = await call(message);
     const { problem, detail } = JSON.parse(answer.reply);
     if (!problem) launch();
-    else if (problem !== "short") halt({ news: "failed", detail }); // a refused passphrase stops nothing
+    else if (problem === "short") announce({ news: "ready" }); // a refused passphrase stops nothing
+    else halt({ news: "failed", detail });
     return answer;
   }
 
@@ -94,11 +96,14 @@
       const request = JSON.parse(body);
       unspent = request.invitation ||= unspent;
       const answer = await start(request);
-      if (!JSON.parse(answer.reply).again) unspent = "";
+      const { problem, again } = JSON.parse(answer.reply);
+      if (!again) unspent = "";
+      if (!problem) pages.postMessage({ news: "running" }); // other pages may still ask for a passphrase or a link
       return answer;
     },
     async pause() {
       await (await folder()).getFileHandle("paused", { create: true });
+      announce({ news: "starting" });
       await command("stop"); // which saves the queue
       await launch();
     },
