@@ -99,7 +99,7 @@ func interrupt(t *testing.T, r *testFederation, how string, random *rand.Rand) {
 	t.Logf("%d interruptions, %d free posts, and these promises: %v", *interruptions, len(free), promises)
 
 	// A post goes again only from the queue. So once the free ones have left that, the counts are final.
-	p.await(`state.next > 0 && !state.posts.some((post) => post.text && !post.least)`)
+	p.await(`$("#look").click(), state.next > 0 && state.next === mine.next && !mine.posts.some((post) => post.text && !post.least)`)
 	counts := r.published(t, free[0], eval[uint64](p, "state.next")-1)
 	for _, text := range free {
 		if counts[text] != 1 {

@@ -21,7 +21,7 @@ import (
 const noWorker = `navigator.locks.query().then(({ held, pending }) => held.length + pending.length === 0)`
 
 // failOnce makes the page throw when it next draws its posts.
-const failOnce = `((real) => (showPosts = () => { showPosts = real; throw new Error("broken"); }))(showPosts), true`
+const failOnce = `((real) => (showPosts = () => { showPosts = real; throw new Error("broken"); }))(showPosts), !$("#look").click()`
 
 // The period is so long that no post leaves. The cases take turns, to spare the machine.
 func TestAClientRunsOnlyBehindItsPage(t *testing.T) {

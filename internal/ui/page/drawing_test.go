@@ -104,14 +104,35 @@ func TestTimingTheDrawing(t *testing.T) {
 	}
 }
 
-func TestEveryTickPaintsThePageAgain(t *testing.T) {
+// After each news, the page is given two whole ticks.
+func TestThePageDrawsAPostsNewsOnlyForItsOwner(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	p := newStagedPage(t)
+	p := newStagedPage(t, "a secret")
 	p.open()
-	p.until(`globalThis.colours = [], globalThis.draw = show, show = () => { draw(); colours.push(getComputedStyle($("#compose")).backgroundColor) }`)
-	p.until(`colours.length >= 3`)
-	if c := browsertest.Eval[[]string](t, p.tab, "colours"); c[0] == c[1] || c[1] == c[2] {
-		t.Errorf("with no news, the colours at three ticks are %q", c)
+	p.until(`$("#mine .post")?.textContent == "a secret" && $("#as-of").innerText.includes("does not update itself")`)
+	browsertest.Screenshots(t, p.tab, "client-stale")
+	p.until(`globalThis.ticks = globalThis.draws = 0, ((tick, draw) => {
+		show = () => { ticks++; tick() };
+		showPosts = () => { draws++; draw() };
+	})(show, showPosts), true`)
+	id := p.client.Waiting()[0].ID
+	tell := func(kind client.Kind) {
+		p.view.Apply(client.Event{Kind: kind, Post: id})
+		p.until(`ticks = 0, true`)
+		p.until(`ticks >= 2`)
 	}
+	tell(client.Sent)
+	tell(client.Saved)
+	if draws := browsertest.Eval[int](t, p.tab, "draws"); draws > 0 {
+		t.Errorf("the posts were drawn %d times", draws)
+	}
+	p.click("#look")
+	p.until(`$("[data-step=saved]")`)
+
+	// Nobody is at the page, and then its owner comes back.
+	tell(client.Published)
+	p.until(`putAway(), $("#mine").hidden && !document.body.textContent.includes("a secret")`)
+	p.click("#thanks")
+	p.until(`$("[data-step=published]") && $("#stale").hidden`)
 }

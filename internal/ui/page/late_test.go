@@ -29,7 +29,7 @@ func TestThePageSaysWhenItIsTooLateToCancel(t *testing.T) {
 		{`steps: ["queued"], late: true`, "Its round has begun, so it is too late to cancel. It leaves as soon as it can. " + once},
 		{`steps: ["accepted"], late: true`, "Saving… Keep this open for a few seconds, or the post will be lost. " + once},
 	} {
-		got := browsertest.Eval[string](t, tab, `Object.assign(state.posts[0], { hold: "", `+test.post+` }), showPosts(),
+		got := browsertest.Eval[string](t, tab, `Object.assign(mine.posts[0], { hold: "", `+test.post+` }), showPosts(),
 			$("#mine .step").textContent + " " + $("#mine .cancel").textContent`)
 		if got != test.want {
 			t.Errorf("with %s the page says %q", test.post, got)

@@ -5,11 +5,12 @@
 // In a browser's client, loader.js gives the page a frame, which is in the document only while the client runs.
 const frame = globalThis.lanternwallFrame ?? document.body;
 const $ = (selector, within = frame) => within.querySelector(selector);
-const maxBytes = 160, levels = [100, 1000, 10000, 0], postsAtOnce = 100, keptPosts = 25000;
+const maxBytes = 160, levels = [100, 1000, 10000, 0], postsAtOnce = 100, keptPosts = 25000, idleLimit = 120000;
 
 const inExtension = globalThis.lanternwallClient?.inBackground; // whose client outlasts the page
 
 let state = null, stopped = false, sending = false, guardsOffered = false, error = "";
+let mine = null; // the last state that had the posts, and when it came; null while they are put away
 let draft = null; // what the client last made of the typed text
 const chosen = { least: 0, wait: false }; // the guards that the owner last chose
 let rounds = [], nextRound = 0, postsShown = postsAtOnce, searchWords = [];
@@ -38,7 +39,7 @@ async function order(target, body) {
 // In a browser the client ends with its tab, and what it has not saved is lost. The program and an extension run on.
 function leavingLoses() {
   if (!state || stopped) return false;
-  return ordersOut > 0 || state.browser && !inExtension && (state.version < orderedAt || state.posts.some((post) => post.unsaved));
+  return ordersOut > 0 || state.browser && !inExtension && (state.version < orderedAt || mine?.posts.some((post) => post.unsaved));
 }
 
 // Words.
@@ -69,6 +70,7 @@ function translate() {
   $("#unchecked").hidden = language.checked;
   levels.forEach((n, i) => setText($("#least").options[i], n ? number(n) : say("ask.any")));
   show();
+  showPosts();
   showRounds();
 }
 
@@ -177,14 +179,14 @@ const nameOf = (post) => post.id.replace(/[\dAEIOU]/g, "").slice(0, 3);
 
 // This names a whole round, and never the time left to it: whoever hurried back would stand out.
 function sayWhen(post) {
-  const begins = state.deadline + (post.hold === "newcomer" ? state.newcomer : 0);
-  return say("visit.when", when(begins + 60000), when(begins + state.period));
+  const begins = mine.deadline + (post.hold === "newcomer" ? mine.newcomer : 0);
+  return say("visit.when", when(begins + 60000), when(begins + mine.period));
 }
 
 function sayStep(post, step, ended) {
-  if (state.visit && step === "released" && post.unsaved) return say("step.accepted");
-  if (state.deadline && ["queued", "retry", "released"].includes(step)) return `${say(`step.${step}`)} ${sayWhen(post)}`;
-  if (post.entered) return say("visit.saved", when(state.deadline));
+  if (mine.visit && step === "released" && post.unsaved) return say("step.accepted");
+  if (mine.deadline && ["queued", "retry", "released"].includes(step)) return `${say(`step.${step}`)} ${sayWhen(post)}`;
+  if (post.entered) return say("visit.saved", when(mine.deadline));
   if (step === "cancelled" && post.copied) return say("step.cancelledhere");
   return say(ended && post.earlier ? `step.${step}earlier` : `step.${step}`);
 }
@@ -192,18 +194,18 @@ function sayStep(post, step, ended) {
 function sayHold(post) {
   if (post.hold === "erasing" && post.earlier) return say("hold.erasingearlier");
   // The seconds go down in tens, because a screen reader speaks each change.
-  const figures = { crowd: post.least, newcomer: Math.ceil(state.newcomer / 60000), found: Math.ceil(state.grace / 10000) * 10 };
+  const figures = { crowd: post.least, newcomer: Math.ceil(mine.newcomer / 60000), found: Math.ceil(mine.grace / 10000) * 10 };
   const said = say(`hold.${post.hold}`, number(figures[post.hold] ?? 0));
-  if (state.deadline && ["crowd", "newcomer"].includes(post.hold)) return `${said} ${sayWhen(post)}`;
-  return post.hold === "found" && post.earlier && state.interrupted ? `${said} ${say("hold.interrupted")}` : said;
+  if (mine.deadline && ["crowd", "newcomer"].includes(post.hold)) return `${said} ${sayWhen(post)}`;
+  return post.hold === "found" && post.earlier && mine.interrupted ? `${said} ${say("hold.interrupted")}` : said;
 }
 
 function showPosts() {
-  const list = $("#mine ul");
+  const list = $("#mine ul"), posts = mine?.posts ?? [];
   for (const item of [...list.children]) {
-    if (!state.posts.some((post) => post.id === item.dataset.id)) item.remove();
+    if (!posts.some((post) => post.id === item.dataset.id)) item.remove();
   }
-  for (const post of state.posts) {
+  for (const post of posts) {
     let item = [...list.children].find((item) => item.dataset.id === post.id);
     if (!item) {
       list.prepend(item = $("#post").content.firstElementChild.cloneNode(true));
@@ -227,7 +229,30 @@ function showPosts() {
     setText($(".again", item), say("mine.again"));
     $(".again", item).hidden = stopped || !post.kept;
   }
-  $("#mine").hidden = state.posts.length === 0;
+  $("#mine").hidden = posts.length === 0;
+  $("#stale").hidden = !posts.some((post) => post.text);
+  setText($("#as-of"), $("#stale").hidden ? "" : say("mine.asof", mine.at.toLocaleTimeString(language.code)));
+  $("#look").hidden = stopped;
+}
+
+// A server could time the drawing of a post's news. So the posts come only on their owner's action (see package view),
+// and then until what that owner ordered is saved.
+const isSaving = () => mine?.posts.some((post) => post.unsaved || post.hold === "erasing");
+const look = () => state && callAPI("look", "").catch(() => {});
+
+// Old news must not stay on a screen that nobody is at: it may have the text of a post that is out.
+let idleTimer = 0, isIdle = false;
+function putAway() {
+  [mine, isIdle] = [null, true];
+  showPosts();
+}
+function putAwayLater() {
+  clearTimeout(idleTimer);
+  [idleTimer, isIdle] = [setTimeout(putAway, idleLimit), false];
+}
+function noteOwner() {
+  if (isIdle) look();
+  putAwayLater();
 }
 
 // The bulletin. It is searched here, so no server learns the search terms.
@@ -280,7 +305,6 @@ async function fetchRounds() {
 
 // How the client is doing. Nothing here ever says that its owner is safe.
 
-// It has no timer of its own, so that a post's news is drawn only in a frame that is drawn anyway.
 function showCountdown() {
   if (state.visit) {
     const [unit, length] = state.period < 36e5 ? ["minute", 6e4] : ["hour", 36e5];
@@ -323,21 +347,21 @@ function show() {
   $("#search").disabled = stopped;
   $("#unread").hidden = state.reads;
   showCountdown();
-  showPosts();
 }
-
-// A post's news has the whole page painted again, which takes time. So every tick does, by changing its colours too little to see.
-const redrawAll = () => document.body.classList.toggle("odd");
 
 async function pollState() {
   for (let fetched = -1, filled = 0; ;) {
     const wasLong = Boolean(state?.visit);
-    state = await callAPI(`state?since=${stopped ? 0 : state?.version ?? 0}`);
-    stopped = false;
+    const { posts, ...figures } = await callAPI(`${isSaving() ? "state" : "tick"}?since=${stopped ? 0 : state?.version ?? 0}`);
+    [state, stopped] = [figures, false];
+    if (posts) {
+      mine = { ...figures, posts, at: new Date() };
+      showPosts();
+      putAwayLater();
+    }
     if (!guardsOffered) offerGuards();
     if (Boolean(state.visit) === wasLong) show();
     else translate();
-    redrawAll();
     if (state.filled !== filled) [filled, fetched, nextRound, rounds.length] = [state.filled, -1, 0, 0];
     if (state.reads && state.next !== fetched) {
       fetched = state.next;
@@ -353,6 +377,7 @@ async function keepInTouch() {
     await pollState().catch(() => {});
     stopped = true;
     show();
+    showPosts();
     do await new Promise((done) => setTimeout(done, 2000));
     while (!await listenerKnowsSecret().catch(() => false));
   }
@@ -363,8 +388,7 @@ async function followRun() {
   try {
     await pollState();
   } finally {
-    [state, orderedAt, rounds, nextRound] = [null, 0, [], 0];
-    $("#mine ul").replaceChildren();
+    [state, mine, orderedAt, rounds, nextRound] = [null, null, 0, [], 0];
     translate();
   }
 }
@@ -397,6 +421,9 @@ $("#yes").addEventListener("click", publish);
 $("#no").addEventListener("click", goBack);
 $("#search").addEventListener("input", () => search().catch(() => {}));
 $("#more").addEventListener("click", () => { postsShown += postsAtOnce; showRounds(); });
+$("#look").addEventListener("click", look);
+document.addEventListener("visibilitychange", () => document.hidden || look());
+for (const input of ["pointermove", "click", "keydown", "focusin"]) addEventListener(input, noteOwner);
 $("#pausing").hidden = !inExtension;
 $("#pause").addEventListener("click", () => lanternwall.pause());
 addEventListener("beforeunload", (event) => leavingLoses() && event.preventDefault());

@@ -64,7 +64,7 @@ func TestEntriesThatHaveEndedCannotBeMistakenForEachOther(t *testing.T) {
 	for _, w := range p.client.Waiting() {
 		p.view.Apply(client.Event{Kind: client.Published, Post: w.ID})
 	}
-	p.until(`document.querySelectorAll("[data-step=published]").length == 2`)
+	p.until(`$("#look").click(), document.querySelectorAll("[data-step=published]").length == 2`)
 	if got := p.text("#mine li:last-child"); !strings.HasPrefix(got, before) || !strings.Contains(got, "that one was lost") {
 		t.Errorf("of the post before, the page says %q", got)
 	}

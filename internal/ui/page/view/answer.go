@@ -45,8 +45,10 @@ type draft struct {
 // Answer serves one request, with a status as in HTTP and a reply in JSON.
 //
 //	GET  state?since=VERSION       the [State], at the next tick, or once its version differs
+//	GET  tick?since=VERSION        the same, but with the posts only if the version differs, or between visits
 //	GET  wait?since=VERSION        the same with only its version and the newcomer's wait, and so nothing of any post
 //	GET  rounds?from=N             the next few kept rounds; none when there are no more
+//	POST look                      changes the version, so that pages get the posts
 //	POST fold                      the body as the kept posts are folded, for a search
 //	POST draft                     the body as it would be posted, and what was changed in it
 //	POST posts?crowd=N&wait=false  posts the body, as its draft; both guards are optional
@@ -62,12 +64,18 @@ func (v *View) Answer(ctx context.Context, method, target string, body []byte) (
 	var err error
 	switch method + " " + path {
 	case "GET state":
-		result = v.poll(ctx, number("since"))
+		v.await(ctx, number("since"))
+		result = v.state()
+	case "GET tick":
+		result = v.tick(ctx, number("since"))
 	case "GET wait":
-		s := v.poll(ctx, number("since"))
+		v.await(ctx, number("since"))
+		s := v.withoutPosts()
 		result = State{Version: s.Version, Newcomer: s.Newcomer}
 	case "GET rounds":
 		result = v.rounds(number("from"))
+	case "POST look":
+		result = v.look()
 	case "POST fold":
 		result = sanitize.Fold(string(body))
 	case "POST draft":
@@ -92,7 +100,8 @@ func (v *View) Answer(ctx context.Context, method, target string, body []byte) (
 	return status, reply
 }
 
-func (v *View) poll(ctx context.Context, since uint64) State {
+// await returns at the next tick, or once the version differs.
+func (v *View) await(ctx context.Context, since uint64) {
 	v.mu.Lock()
 	upToDate, acted := v.version == since, v.acted.Next()
 	v.mu.Unlock()
@@ -103,7 +112,22 @@ func (v *View) poll(ctx context.Context, since uint64) State {
 		case <-time.After(tick - time.Since(v.began)%tick):
 		}
 	}
-	return v.state()
+}
+
+func (v *View) tick(ctx context.Context, since uint64) State {
+	v.await(ctx, since)
+	s := v.withoutPosts()
+	if hasHungUp := s.Visit != "" && s.Visit != client.Entering; hasHungUp || s.Version != since {
+		return v.state()
+	}
+	return s
+}
+
+func (v *View) look() Reply {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.answerOwner()
+	return Reply{Version: v.version}
 }
 
 // CheckText also refuses a text in which nothing can be seen. The protocol allows such a text, but from a person

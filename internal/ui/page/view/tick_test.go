@@ -46,7 +46,7 @@ func TestNoEventWakesThePage(t *testing.T) {
 }
 
 func TestTheOwnerIsAnsweredAtOnceAndTheTickStays(t *testing.T) {
-	for _, request := range []string{"POST posts", "POST cancel", "POST again"} {
+	for _, request := range []string{"POST posts", "POST cancel", "POST again", "POST look"} {
 		synctest.Test(t, func(t *testing.T) {
 			v := idle(false)
 			replies, _ := follow(t, v, func() {
@@ -58,4 +58,19 @@ func TestTheOwnerIsAnsweredAtOnceAndTheTickStays(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWakeBringsThePosts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := idle(false)
+		for _, woke := range []bool{false, true} {
+			if woke {
+				v.graceEnds = time.Now() // so the client's time to cancel is not the one last seen
+			}
+			v.Apply(client.Event{Kind: client.Changed})
+			if _, s := ask[State](t, v, "GET tick?since=1", ""); (s.Posts != nil) != woke {
+				t.Errorf("woke: %v, and the posts are %v", woke, s.Posts)
+			}
+		}
+	})
 }
