@@ -178,8 +178,7 @@ func Open(cfg Config) (*Client, error) {
 	// A folder that does not know its last header follows none. Zeros would let it follow a copy's.
 	c.state.LastHeader = cmp.Or(c.state.LastHeader, followsNone)
 	c.state.UseFederation(c.fed) // the owner may have put a new file in the folder
-	c.state.Outbox.UseRules(c.fed)
-	c.state.Outbox.Start(random())
+	c.state.Outbox.UseRules(c.fed, random())
 	c.wasAdrift, c.state.Adrift = c.state.Adrift, true
 	keysFile, _ := cfg.Folder.ReadFile(folder.KeysFile) // failing that, they are fetched
 	c.keys = id.OpenKeys(keysFile)
@@ -295,5 +294,5 @@ func now(hooks trace.Hooks) session.Time {
 	if hooks.Wall != nil {
 		wall = hooks.Wall()
 	}
-	return session.Time{Monotonic: monotonic, Wall: wall.Round(0)}
+	return session.Time{Monotonic: monotonic, Wall: wall.Round(0), Slept: timeAsleep()}
 }

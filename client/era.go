@@ -43,7 +43,7 @@ func (c *Client) enterEra() (entered bool) {
 		return false
 	}
 	c.state.UseFederation(next)
-	c.state.Outbox.UseRules(next)
+	c.state.Outbox.UseRules(next, random())
 	c.fed, c.nextEra = next, nil
 	c.fitGrace()
 	c.mu.Unlock()

@@ -235,6 +235,7 @@ func TestTrapWholeTablesKeepTheirOwnTimes(t *testing.T) {
 		s.simulate(t, period, 1, func(w *testFederation) {
 			const slack = 300 * time.Millisecond
 			w.set(serverBehaviour{withhold: true}, everyone...)
+			w.do(func() { w.edit = abort }) // so nobody has a head start
 			w.run()
 			w.until(40, 0)
 			w.stop()

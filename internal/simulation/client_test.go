@@ -86,7 +86,7 @@ func (c *client) start() {
 	w := c.w
 	s := &clientRun{client: c, outbox: must.Get(outbox.Parse(c.outboxSnapshot)),
 		sender: submission.Sender{Federation: w.fed.ID(), Key: c.key, Life: submission.Life(w.fed.Period)}}
-	s.outbox.UseRules(w.fed.Federation)
+	s.outbox.UseRules(w.fed.Federation, 0)
 	s.session = session.New(session.Config{
 		Federation: w.fed.Federation, Key: c.key, Number: c.number, Confirmed: true, Reads: c.reads, Resume: s.outbox.Resume(),
 		Seed: [32]byte(w.bytes(32)), Network: s, Queue: s,

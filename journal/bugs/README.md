@@ -395,3 +395,9 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1206](bug-1206-losses-without-a-fix.md) | Three suspected losses: one is gone, and two have no fix |
 | [1207](bug-1207-each-call-fails.md) | A failed read of the log passed for no log, and other finds of failing each call |
 | [1281](bug-1281-desk-dates-went-back.md) | After a moment of wrong clocks, a desk's searches by date stayed wrong |
+| [1220](bug-1220-wait-of-another-period.md) | A newcomer's wait kept its count when the period changed |
+| [1221](bug-1221-set-back-asleep.md) | A clock that was set back during a sleep made a visit late |
+| [1222](bug-1222-false-first-number.md) | A liar could give a newcomer a false number |
+| [1223](bug-1223-ticks-had-the-posts.md) | Each tick of the page did more work with a post than without |
+| [1224](bug-1224-second-page-during-lock.md) | An extension's second page misreported a lock |
+| [1225](bug-1225-crashed-extension.md) | Chromium does not start a crashed extension again (open) |

@@ -63,7 +63,11 @@ The difficulty is who gets one, since a whole crowd that starts early has lost i
 - A whole table's body shows the line's speed, so only clients that have been slow get one.
 - A dealing fits in the kernel's buffer, and shows nothing. Every client that was in the round before gets one. Renewals are spread over many rounds, so those are few.
 
-That leaves a client's first round, a dealing after a missed round, and a line that has just become slow. In the first round, 2 of the same 48 tries miss.
+- A client that has just started, or has missed a round, deals too. It gets one if its newest record is of a published round, since the crowd was in that, and has no need to deal. That took the first round from 2 misses in the same 48 tries to none.
+  The record may be two rounds old, or a censoring entry could keep back the newer. A claim that three servers have denied gets none, since everyone's may have been.
+
+That leaves a dealing just after an aborted round or a denial, and a line that has just become slow. There the whole crowd may be in the same state, and nothing that a client sees tells a slow line from busy servers.
+Up to a quarter of a crowd that comes back from an outage can now deal early together. That was not measured.
 A head start costs no bytes, unless receipts are late. The second upload then comes as soon as for a client that drew the end of the spread.
 
 ## Cost
@@ -77,6 +81,6 @@ See bug 29. Besides:
 ## Test
 
 In `client`: `TestCensorsCostNoRoundOnARealLine`, `TestADeclineNearTheDeadlineCostsNoRound`, `TestCensorsThatAskLateCostNoRound` and `TestCensorsThatHideRecordsCostAtMostTwoRounds`. All failed before the fixes.
-Two cases of `TestCensorsThatReadLateCostNoRound` fail without the head start. In `TestCensorsThatReadLateCostNoRoundWheneverTheyRead`, a client's first round is marked.
+Two cases of `TestCensorsThatReadLateCostNoRound` fail without the head start. In `TestCensorsThatReadLateCostNoRoundWheneverTheyRead`, a client's first round failed before the last of those rules, and is marked if it follows an aborted one. `TestAClientThatWasDeniedTakesNoHeadStart` keeps the spread.
 
 The workloads `own-offers`, `dial-up-small` and `undertow-small` then passed, once each on four cores, with nobody left out. `undertow` was not played.

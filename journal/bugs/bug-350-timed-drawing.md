@@ -20,7 +20,7 @@ Each run had 170 receipts, so the standard error is about 4 points.
 First runs of 120, beside a compiler, gave 92% and 85% for the old design, and 51% and 68% for the tick alone.
 
 A later run of 600 gave 49%, 50% and 50% for the chosen design, with a standard error of 2.4 points. Its host was crowded, which adds noise.
-The work still depends on a post. Drawing the posts only when their owner acts would end that, and has not been built.
+The work still depended on a post. [Bug 1223](bug-1223-ticks-had-the-posts.md) has since replaced the fix below.
 
 We had guessed that the tick would be enough. It only moves the work to a moment that the entry can learn. A new sentence moves everything below it, and the browser paints all that again.
 Shifting the page by a fiftieth of a pixel gained nothing over recolouring it, and could make a line of text jump.
@@ -37,4 +37,4 @@ A little remains, and an entry can add it up over a post's retries. The view sti
 
 ## Tests
 
-`TestNoEventWakesThePage`, `TestTheOwnerIsAnsweredAtOnceAndTheTickStays` and `TestEveryTickPaintsThePageAgain`.
+`TestNoEventWakesThePage` and `TestTheOwnerIsAnsweredAtOnceAndTheTickStays`.

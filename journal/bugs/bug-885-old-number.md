@@ -15,7 +15,7 @@ A report that disputes the number clears no round. A returning client needs thre
 
 The first idea was to make no header while three servers dispute the number. That leaves out a lying entry that the client asks first, with its accomplice and one honest server.
 
-A newcomer still takes its first number from its entry, so a liar can cost it its first round. That demotes the liar. Waiting for three to agree would never do so.
+A newcomer's first number is [bug 1222](bug-1222-false-first-number.md).
 
 ## Cost
 
@@ -24,5 +24,3 @@ No bytes. Two liars who dispute a right number cost a returning client two more 
 ## Test
 
 `TestAnExpiredMemberMakesNoHeaderOnAStalledEntrysWord` fails without the fix, for a stalled entry and for two liars. It shows the decision to build, and runs no round. The run with real servers was not repeated.
-
-`TestANewcomerMakesNoHeaderWithALyingEntrysNumber` shows the newcomer's case in the same way. It is marked `false-first-number`, and no fix has been built.

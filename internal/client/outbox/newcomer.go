@@ -21,20 +21,21 @@ func (o *Outbox) drawWait(random uint32) uint64 {
 	return least + uint64(random)%(most-least+1)
 }
 
-// fitWait cuts what is left of the wait down to what the rules allow. With long rounds a wait that has begun has run on since
-// the last round that the client took, because a visitor is closed nearly all the time.
+// fitWait drops a wait that counts rounds of another length, so that [Outbox.Start] draws a new one. With long rounds a wait
+// that has begun has run on since the last round that the client took, because a visitor is closed nearly all the time.
 func (o *Outbox) fitWait() {
-	if least, most := o.waitRange(); o.hasWait && o.absentFrom == 0 && (o.newcomerWait < least || o.newcomerWait > most) {
-		o.newcomerWait = o.drawWait(o.nextRandom >> 16) // it was drawn for another period, and has not begun
-	}
-	o.newcomerWait = o.within(uint64(o.Wait()))
-	if o.firstRound != 0 || o.absentFrom != 0 && o.hasLongRounds() {
-		o.firstRound = o.unused
+	switch least, most := o.waitRange(); {
+	case o.absentFrom == 0: // it has not begun
+		o.hasWait = o.hasWait && least <= o.newcomerWait && o.newcomerWait <= most
+	case o.Wait() > 0 && o.rules.At(o.absentFrom-1).Period != o.rules.Period:
+		o.hasWait, o.absentFrom = false, 0
+	case o.hasLongRounds():
+		o.newcomerWait, o.firstRound = o.within(uint64(o.Wait())), o.unused
 	}
 }
 
-// Start is called once, when the client starts. It draws the newcomer's wait from 64 random bits,
-// unless one has been restored. The wait is counted in round numbers from the first call of Attend after that.
+// Start draws the newcomer's wait from 64 random bits, unless there is one.
+// The wait is counted in round numbers from the first call of Attend after that.
 // So short rounds in which the client was closed do not count, and a short break cannot move the wait's end.
 func (o *Outbox) Start(random uint64) {
 	if !o.hasWait {

@@ -1,6 +1,13 @@
 package outbox
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
 
 // takePart takes a round, and gets its receipts.
 func takePart(box *Outbox, next NextRound) Post {
@@ -41,5 +48,48 @@ func TestTrapTheStoredWaitIsTheSameWithAndWithoutPosts(t *testing.T) {
 		if want := uint8(max(1015-int(round), 1)); idle.StoredWait()[0] != want || source.StoredWait() != idle.StoredWait() {
 			t.Fatalf("round %d: %d without posts, and %d with them", round, idle.StoredWait(), source.StoredWait())
 		}
+	}
+}
+
+// restarted returns the outbox as the next start finds it.
+func restarted(box *Outbox, fed *federation.Federation, random uint64) *Outbox {
+	next := must.Get(Parse(box.Snapshot()))
+	next.RestoreWait(box.StoredWait())
+	next.UseRules(fed, random)
+	return next
+}
+
+func TestAWaitThatIsNotOverBeginsAgainWithAnotherPeriod(t *testing.T) {
+	const first, short, long = 1000, 30 * time.Second, 10 * time.Minute
+	for _, c := range []struct {
+		from, to     time.Duration
+		rounds, want int
+	}{
+		{long, short, 1, MinWait + 7}, {short, long, 13, 1 + 7%6},
+		{long, short, 5, 0}, {long, long, 1, 4}, {short, short, 1, 13},
+	} {
+		old := federationtest.New(federationtest.Options{Period: c.from, Tables: federation.Factored})
+		change := federation.Change{Period: c.to, MinCrowd: old.MinCrowd + 1}
+		next := old.Succeeded(federation.Succession{Change: change, First: first + uint64(c.rounds)}, nil).Federation
+		running := new(Outbox)
+		running.UseRules(old.Federation, 4) // 5 long rounds, or 14 short ones
+		for round := range uint64(c.rounds) {
+			takePart(running, anyRound(first+round, 0))
+		}
+		closed := restarted(running, next, 7)
+		running.UseRules(next, 7)
+		for name, box := range map[string]*Outbox{"running": running, "closed": closed, "restarted": restarted(running, next, 50)} {
+			if box.Wait() != c.want {
+				t.Errorf("%+v: a client that was %s has %d rounds left", c, name, box.Wait())
+			}
+		}
+	}
+}
+
+func TestAWaitThatIsDrawnAgainAtAStartIsRandom(t *testing.T) {
+	var box Outbox
+	box.UseRules(&federation.Federation{Period: 24 * time.Hour, Tables: federation.Factored}, 0)
+	if got := restarted(&box, fed, 7).Wait(); got != MinWait+7 {
+		t.Errorf("it drew %d rounds", got)
 	}
 }

@@ -101,10 +101,12 @@ type Outbox struct {
 	rules                    *federation.Federation // see [Outbox.UseRules]
 }
 
-// UseRules is called before [Outbox.Start], and in each new era. Until then the rules are those of short rounds.
-func (o *Outbox) UseRules(fed *federation.Federation) {
+// UseRules is [Outbox.Start] under a federation's rules. It is called when the client starts, and in each new era.
+// Until then the rules are those of short rounds.
+func (o *Outbox) UseRules(fed *federation.Federation, random uint64) {
 	o.rules = fed
 	o.fitWait()
+	o.Start(random)
 }
 
 // within is [federation.Federation.WithinAnHour].

@@ -49,8 +49,7 @@ func (l *life) save() {
 func (l *life) open() *Outbox {
 	box := must.Get(Parse(l.snapshot))
 	box.RestoreWait(l.wait)
-	box.UseRules(l.fed.Federation)
-	box.Start(0) // the shortest wait leaves the least room for a mistake
+	box.UseRules(l.fed.Federation, 0) // the shortest wait leaves the least room for a mistake
 	return box
 }
 
@@ -159,7 +158,7 @@ func (l *life) step() {
 	case 7:
 		change := federation.Change{Period: []time.Duration{30 * time.Second, time.Minute, 20 * time.Minute, 24 * time.Hour}[l.IntN(4)], MinCrowd: l.fed.MinCrowd + 1}
 		l.fed = l.fed.Succeeded(federation.Succession{Change: change, First: l.round()}, nil)
-		l.box.UseRules(l.fed.Federation)
+		l.box.UseRules(l.fed.Federation, 0)
 		l.openEra()
 	case 8: // a copy of the folder wins a round
 		l.catchUp()

@@ -6,6 +6,9 @@ import "time"
 type Time struct {
 	Monotonic time.Time // cannot be set, and may stop while the machine sleeps
 	Wall      time.Time // the date and time, with no monotonic reading
+
+	// Slept is for how long Monotonic has stood still in all, or less. It is zero if the system does not say.
+	Slept time.Duration
 }
 
 // A clock knows the time of this step, and works out when the next step is due. Unless they
@@ -17,6 +20,7 @@ type clock struct {
 	wall      time.Time     // the machine's date and time at now
 	offset    time.Duration // the federation's time less the machine's, as clockSync finds it
 	slip      time.Duration // how far wall has moved against now, since the offset was last doubted for that
+	slept     time.Duration // the most that a Time has said
 	wakeAt    time.Time     // the earliest time that a rule of this step waits for
 	resumedAt time.Time     // when the client last found that it had slept, or been frozen
 }
@@ -24,10 +28,12 @@ type clock struct {
 // advance begins a step. It reports whether the machine has slept, or its clock has been set.
 func (c *clock) advance(t Time) (jumped bool) {
 	step := t.Wall.Sub(c.wall) - t.Monotonic.Sub(c.now)
-	if jumped = step.Abs() > c.longTimeout; jumped {
+	slept := max(t.Slept-c.slept, 0)
+	c.slept += slept
+	if jumped = max(step.Abs(), slept) > c.longTimeout; jumped {
 		c.slip = 0
-		if c.long { // no sleep turns a clock back, and between visits no server can say so
-			c.offset -= min(step, 0)
+		if c.long { // the clock was set back by what it lacks of the sleep, and between visits no server can say so
+			c.offset -= min(step-slept.Truncate(time.Second), 0)
 		}
 	} else {
 		c.slip += step

@@ -143,7 +143,7 @@ func (c *copyFinder) reportsCopy(p *peer) bool {
 func (c *copyFinder) clears(p *peer, round uint64) bool {
 	report := *c.reports.of(p)
 	return report != nil && !report.Stalled && report.Next >= max(round+1-c.lag, c.unseen) && report.Last.Round < round &&
-		!c.reportsCopy(p) && !c.membership.disputedIn(report)
+		!c.reportsCopy(p) && c.membership.mayStandIn(report)
 }
 
 func (c *copyFinder) countClearing(round uint64) int {
@@ -157,7 +157,7 @@ func (c *copyFinder) allows(round uint64) bool {
 	followsOn := c.hasBuilt && round <= c.nextInTurn()
 	opensEra := round == eraBegan+2 && unsent >= eraBegan // the two rounds before it admit nobody
 	needsKeys := c.long && c.dealer.isDue(round)          // of three servers, one passes on every new key
-	return (followsOn || opensEra) && !needsKeys && round >= c.keptTo || c.countClearing(round) >= MinAgreeing
+	return (followsOn || opensEra && c.membership.confirmed) && !needsKeys && round >= c.keptTo || c.countClearing(round) >= MinAgreeing
 }
 
 // awaited returns the next round that the client could take part in, if that must wait for more reports.

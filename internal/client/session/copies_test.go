@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -19,7 +20,7 @@ func (c *copyLog) CopyFound(header submission.Name) { c.found = append(c.found, 
 func (c *copyLog) report(server int, round uint64, header byte) {
 	c.copies.queue = c
 	last := submission.Admission{Round: round, Header: submission.Name{header}}
-	c.copies.onStatus(&Link{peer: c.servers.peers[server], status: &wire.Status{Next: 100, Last: last}})
+	c.copies.onStatus(&Link{peer: c.servers.peers[server], status: &wire.Status{Standing: federation.Enrolled, Next: 100, Last: last}})
 }
 
 func TestALiarCannotHaveOneCopyFoundAgainAndAgain(t *testing.T) {

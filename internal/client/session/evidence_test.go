@@ -89,7 +89,7 @@ func TestAClockThatStoodStillExcusesNoRound(t *testing.T) {
 	for _, confirmed := range []bool{false, true} {
 		s := start()
 		q := &countingQueue{testSession: s}
-		q.box.UseRules(s.fed)
+		q.box.UseRules(s.fed, 0)
 		must.Get(0, q.box.Add(1, "x", outbox.Guards{}, s.time.Wall.Add(-time.Second)))
 		s.follower.queue, s.clockSync.confirmed, s.clock.offset = q, confirmed, 30*period
 		for range 29 {

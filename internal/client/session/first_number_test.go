@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -15,7 +14,6 @@ type unusedQueue struct{ Queue }
 func (unusedQueue) Unsent() uint64 { return 0 }
 
 func TestANewcomerMakesNoHeaderWithALyingEntrysNumber(t *testing.T) {
-	knownbug.Mark(t, "false-first-number")
 	const round, right, wrong = 7, 3, 4
 	times, c, pool := &timing{long: true, lag: 1}, &clock{now: time.Unix(1, 0)}, new(serverPool)
 	m := &membership{timing: times, clock: c}

@@ -41,12 +41,13 @@ func (u *uploader) onSaved(up *upload, l *Link) {
 	}
 }
 
-// giveHeadStart moves an upload's time up to the cut-off, if its body will be slow, or it renews a dealing. Renewals are spread over
-// many rounds. A crowd deals all at once only after a round that it was not in.
+// giveHeadStart moves an upload's time up to the cut-off, if its body will be slow, or it is one of few that deal.
+// Renewals are spread over many rounds, and while rounds are published only those deal who have just come.
+// A crowd deals all at once only after a round that aborted, or whose claims the servers denied.
 func (u *uploader) giveHeadStart(up *upload) {
 	r := up.round
-	renews := u.afterSaved == r.number && u.dealer.isDue(r.number)
-	if !up.hasHeadStart && u.length == u.period && (renews || u.uplink.perByte > slowByte) {
+	fewDeal := u.afterSaved == r.number || u.afterPublished+1 >= r.number && u.afterDenied != r.number
+	if !up.hasHeadStart && u.length == u.period && (fewDeal && u.dealer.isDue(r.number) || u.uplink.perByte > slowByte) {
 		cutOff := u.cutOff(r.terms)
 		up.hasHeadStart, r.uploadAt = true, cutOff.Add(r.uploadAt.Sub(cutOff)/headStartShare)
 	}

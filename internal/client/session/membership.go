@@ -18,10 +18,10 @@ type membership struct {
 	enrolment []byte
 	key       ed25519.PrivateKey
 
-	number    uint32 // only the entry's claim, until confirmed
+	number    uint32 // only the entry's claim, until three servers or five receipts have confirmed it
 	confirmed bool
 
-	reportedNumber perServer[*uint32] // the server's latest number for us, if it differs from ours
+	reportedNumber perServer[*uint32] // the server's latest number for us, unless ours is confirmed and the same
 	rejoinSent     perLink[bool]      // in reply to the link's latest Status
 }
 
@@ -68,17 +68,24 @@ func (m *membership) isRejoining(l *Link) bool {
 }
 
 // disputedBy reports whether a server says that the client's number is wrong, or has expired.
-func (m *membership) disputedBy(l *Link) bool { return l.hasStatus() && m.disputedIn(l.status) }
+func (m *membership) disputedBy(l *Link) bool {
+	return l.hasStanding(federation.Expired) || m.confirmed && l.hasStanding(federation.Enrolled) && l.status.Client != m.number
+}
 
-func (m *membership) disputedIn(s *wire.Status) bool {
-	return s.Standing == federation.Expired || m.confirmed && s.Standing == federation.Enrolled && s.Client != m.number
+// mayStandIn reports whether a Status leaves room for a header under the client's number. Of three such, one is
+// honest. A server that does not know the member cannot tell, and passes on no new keys either.
+func (m *membership) mayStandIn(s *wire.Status) bool {
+	if s.Standing == federation.Enrolled {
+		return s.Client == m.number
+	}
+	return s.Standing != federation.Expired && s.Standing != federation.Unknown
 }
 
 // onStatus changes the client's number to the one that three servers report. A stalled server
 // is not counted, because it may report a number that has since been taken back.
 func (m *membership) onStatus(l *Link) {
 	*m.rejoinSent.of(l), *m.reportedNumber.of(l.peer) = false, nil
-	if !l.hasStanding(federation.Enrolled) || !m.disputedBy(l) || l.status.Stalled {
+	if !l.hasStanding(federation.Enrolled) || m.confirmed && !m.disputedBy(l) || l.status.Stalled {
 		return
 	}
 	number, agreeing := l.status.Client, 0
@@ -89,7 +96,7 @@ func (m *membership) onStatus(l *Link) {
 		}
 	}
 	if agreeing >= MinAgreeing {
-		m.number = number
+		m.number, m.confirmed = number, true
 		m.forgetReports()
 	}
 }

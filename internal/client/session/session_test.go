@@ -55,7 +55,7 @@ func (s *testSession) Build(round uint64, _ record.Terms, _ time.Time, _ uint32,
 // start returns a testSession whose session has an entry, and two rounds open.
 func start() *testSession {
 	fed, now := federationtest.New(federationtest.Options{Period: period, Tables: federation.Whole}), time.Unix(1_800_000_000, 0)
-	s := &testSession{fed: fed.Federation, log: recordtest.New(fed), time: Time{now, now}}
+	s := &testSession{fed: fed.Federation, log: recordtest.New(fed), time: Time{Monotonic: now, Wall: now}}
 	s.Session = New(Config{Federation: fed.Federation, Confirmed: true, Reads: true, Network: s, Queue: s}, s.time)
 	s.step(Event{})
 	s.sendFirstStatus()
@@ -84,7 +84,7 @@ func (s *testSession) publish(in time.Duration) *wire.Update {
 func (s *testSession) advance(d time.Duration) {
 	for end := s.time.Monotonic.Add(d); s.time.Monotonic.Before(end); s.step(Event{}) {
 		by := min(s.clock.wakeAt.Sub(s.time.Monotonic), end.Sub(s.time.Monotonic))
-		s.time = Time{s.time.Monotonic.Add(by), s.time.Wall.Add(by)}
+		s.time.Monotonic, s.time.Wall = s.time.Monotonic.Add(by), s.time.Wall.Add(by)
 	}
 }
 
@@ -92,7 +92,7 @@ func TestWakingIsNotAStall(t *testing.T) {
 	for name, monotonic := range map[string]time.Duration{"frozen": time.Hour, "asleep": 0} {
 		s := start()
 		s.advance(2*period + time.Second)
-		s.time = Time{s.time.Monotonic.Add(monotonic), s.time.Wall.Add(time.Hour)}
+		s.time = Time{Monotonic: s.time.Monotonic.Add(monotonic), Wall: s.time.Wall.Add(time.Hour)}
 		s.step(Event{})
 		s.sendFirstStatus()
 		if s.lastStatus.Entry == 0 || s.lastStatus.Stalled {
@@ -266,7 +266,7 @@ func TestTheCrowdComesToANewEraOneByOne(t *testing.T) {
 		if wait := wake.Sub(s.time.Monotonic); s.servers.peers[0].link != nil || wait < period/10 || wait > period/4 {
 			t.Fatalf("it dialled at once, or waits %v", wait)
 		}
-		s.Step(Time{wake, wake}, Event{})
+		s.Step(Time{Monotonic: wake, Wall: wake}, Event{})
 		if s.servers.peers[0].link == nil {
 			t.Fatal("it did not dial after its wait")
 		}

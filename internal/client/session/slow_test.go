@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
 
@@ -14,7 +15,7 @@ func TestASlowWriteIsNotASleep(t *testing.T) {
 		s, woke := start(), false
 		s.woke = func() { woke = true }
 		s.clock.stepAgain()
-		s.time = Time{s.time.Monotonic.Add(write), s.time.Wall.Add(write)}
+		s.time = Time{Monotonic: s.time.Monotonic.Add(write), Wall: s.time.Wall.Add(write)}
 		s.StepEnded(s.time.Monotonic)
 		if s.step(Event{}); woke != slept {
 			t.Errorf("after a write of %v, it woke: %v", write, woke)
@@ -25,7 +26,7 @@ func TestASlowWriteIsNotASleep(t *testing.T) {
 // startLong returns a session with rounds of an hour, and their first two terms.
 func startLong() *testSession {
 	fed, now := federationtest.New(federationtest.Options{Period: time.Hour, Tables: federation.Factored}), time.Unix(1_800_000_000, 0)
-	s := &testSession{fed: fed.Federation, log: recordtest.New(fed), time: Time{now, now}}
+	s := &testSession{fed: fed.Federation, log: recordtest.New(fed), time: Time{Monotonic: now, Wall: now}}
 	s.Session = New(Config{Federation: fed.Federation, Confirmed: true, Reads: true, Network: s, Queue: s}, s.time)
 	s.step(Event{})
 	s.sendFirstStatus()
@@ -44,6 +45,29 @@ func TestAClockThatIsSetBackDoesNotPutOffTheNextVisit(t *testing.T) {
 	}
 	if s.advance(2 * time.Minute); s.wasAway {
 		t.Error("it is still away")
+	}
+}
+
+func TestAClockThatIsSetBackDuringASleepDoesNotPutOffTheNextVisit(t *testing.T) {
+	const sleep = 50 * time.Minute
+	for name, systemSays := range map[string]time.Duration{"as on Linux": sleep, "as in a browser": 0} {
+		t.Run(name, func(t *testing.T) {
+			if systemSays == 0 {
+				knownbug.Mark(t, "set-back-asleep")
+			}
+			for _, back := range []time.Duration{0, 20 * time.Minute, sleep, 24 * time.Hour} {
+				s := startLong()
+				s.visitor.returnAt = s.time.Wall.Add(time.Hour)
+				s.step(Event{})
+				s.time.Wall, s.time.Slept = s.time.Wall.Add(sleep-back), systemSays
+				if s.advance(time.Hour - sleep - time.Minute); !s.wasAway {
+					t.Errorf("set back by %v, it came early", back)
+				}
+				if s.advance(2 * time.Minute); s.wasAway {
+					t.Errorf("set back by %v, it is still away", back)
+				}
+			}
+		})
 	}
 }
 

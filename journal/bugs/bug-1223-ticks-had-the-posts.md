@@ -1,0 +1,21 @@
+# Each tick of the page did more work with a post than without
+
+This is what [bug 350](bug-350-timed-drawing.md) left. A model that wrote none of the code found it by reading.
+
+**How it showed.** No measurement showed it: an entry picked the round with the post 49% to 50% of the time in 600 tries, and 52% to 60% in shorter runs. But every tick read the queue, encoded the posts and drew their news, at a moment that an entry can learn.
+In a browser the first two share the client's one thread. A measurement can only bound such a leak, so we removed it.
+
+**Cause.** One reply had both the countdown and the posts.
+
+**Fix.** A tick has no posts, and does not read the queue. The page gets them when the view's version changes: at an order, a press of Update, a return to the tab, or a wake. It follows them while an order is being saved or a text erased.
+Between the visits of long rounds no server is connected, so there the list stays live. Ticks no longer repaint the page.
+
+Stale news has two dangers. It could be taken for fresh, so the list gives its time. And it keeps the text of a post that is out, so the page drops the list after two minutes without input, with a post or without. The next input fetches it again.
+
+Looking at random times, or for as long as the owner seems present, would keep the page live. But an entry that probes without pause needs no schedule.
+
+**Cost.** The owner must ask to see "Published", or that a post is kept. Cancel can be on offer when it is too late, and then says so. A published text can stay on the screen for two minutes after the last input, where it went within a second.
+
+**What is left.** The owner's own actions, some microseconds to hand on an event, and a `post` command that is left waiting. The client in a browser was not measured.
+
+**Tests.** `TestTrapTicksAreTheSameWithAPostAndWithout` and `TestAVisitorsTicksHaveThePostsOnlyWhileItHasHungUp` fail if ticks have the posts. `TestThePageDrawsAPostsNewsOnlyForItsOwner` has the page's side, and `TestAWakeBringsThePosts` the time to cancel.
