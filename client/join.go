@@ -62,7 +62,7 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 			return err
 		}
 	}
-	// At a change of era all servers hang up, and close their ports for a moment.
+	// At a change of era all servers hang up.
 	for began, pause := time.Now(), time.Second; ; pause *= 2 {
 		err = join(ctx, cfg, inv, id, dial, lastCopyTimeout)
 		if errors.Is(err, errLastCopy) {

@@ -44,6 +44,16 @@ func (f *front) drain(ctx context.Context, listeners []net.Listener) {
 	}
 }
 
+// dismiss tells every client of the next era, and hangs up. Each then asks for its file, so it first stops accepting.
+func (f *front) dismiss(listeners []net.Listener) {
+	for _, l := range listeners {
+		l.Close()
+	}
+	for _, s := range f.allSessions() {
+		s.post(letter{message: f.farewell.Load(), last: true})
+	}
+}
+
 // noteSent follows an upload to its end. It is called by the task that sends the outbox.
 func (s *session) noteSent(m wire.Message) {
 	switch m := m.(type) {

@@ -35,6 +35,8 @@ type Config struct {
 	Listen func(context.Context, *federation.Federation) ([]net.Listener, error)
 	// Drain, once closed, makes the front stop listening and send its clients elsewhere. It may be nil.
 	Drain <-chan struct{}
+	// EraEnded, if set, is called when the server says that the link is about to end with its era.
+	EraEnded func()
 	// Wrap, if set, is applied to each connection after its handshake.
 	Wrap func(key ed25519.PublicKey, conn wire.Conn) wire.Conn
 }
@@ -61,6 +63,9 @@ type front struct {
 	listening, draining        atomic.Bool
 	drainHeard                 chan struct{}
 
+	farewell atomic.Pointer[wire.Era] // the next, once this one has ended
+	eraEnded chan struct{}            // closed then
+
 	mu       sync.Mutex
 	sessions map[uint64]*session
 	lastID   uint64
@@ -69,12 +74,15 @@ type front struct {
 
 var errDrained = errors.New("drained")
 
+// ChangePatience is the longest that a change of era makes anyone wait. Then they are told that the server cannot serve.
+const ChangePatience = 15 * time.Second
+
 // Run serves clients for as long as one link lasts. It closes the link, the listeners and every connection.
 // It returns nil after a drain, or once ctx has ended.
 func Run(ctx context.Context, conn net.Conn, c Config) error {
 	f := &front{
 		Config: c, link: link.New(conn, c.Identity != nil), sessions: map[uint64]*session{},
-		welcomed: make(chan struct{}), drainHeard: make(chan struct{}, 1),
+		welcomed: make(chan struct{}), drainHeard: make(chan struct{}, 1), eraEnded: make(chan struct{}),
 	}
 	f.updates.init(newFetcher(f.link))
 	key, hello := c.Identity, ed25519.PublicKey(nil)
@@ -132,6 +140,13 @@ func (f *front) handle(frame link.Frame) error {
 		}
 		f.announce(m)
 	case link.Message, link.Read, link.Done, link.Close:
+		if frame.ID == link.Everyone {
+			if next, ok := frame.Message().(*wire.Era); ok && f.farewell.CompareAndSwap(nil, next) {
+				if close(f.eraEnded); f.EraEnded != nil {
+					f.EraEnded()
+				}
+			}
+		}
 		f.mu.Lock()
 		s := f.sessions[frame.ID]
 		f.mu.Unlock()
@@ -237,6 +252,9 @@ func (f *front) serve(ctx context.Context, key ed25519.PrivateKey) error {
 	select {
 	case <-f.Drain:
 		f.drain(ctx, listeners)
+	case <-f.eraEnded:
+		f.dismiss(listeners)
+		<-ctx.Done()
 	case <-ctx.Done():
 	}
 	return errDrained
@@ -266,10 +284,12 @@ func (f *front) awaitTurn(ctx context.Context, spare bool) error {
 
 // serveSession makes a session known to the server, and serves it to its end.
 func (f *front) serveSession(s *session, caller link.Caller) {
-	if era := f.fed.Era(); era > 0 {
+	f.mu.Lock()
+	if next := f.farewell.Load(); next != nil {
+		s.outbox = append(s.outbox, letter{message: next, last: true})
+	} else if era := f.fed.Era(); era > 0 {
 		s.outbox = append(s.outbox, letter{message: &wire.Era{Number: uint32(era)}})
 	}
-	f.mu.Lock()
 	for _, m := range f.moves {
 		if m != nil {
 			s.outbox = append(s.outbox, letter{message: m})

@@ -65,6 +65,9 @@ type rateLimiter interface {
 type letter struct {
 	message wire.Message
 	limit   int // of a message that the server wants read; or zero if the request is done
+
+	untold *wire.Status // comes with that word, if the client is to have its seat but no Status yet
+	last   bool         // the connection ends after it
 }
 
 // A task runs once more after each time that it is woken. Its flags are guarded by session.mu.
@@ -221,6 +224,8 @@ func (s *session) take(frame link.Frame) {
 		s.disconnect()
 	case link.Message:
 		l.message = frame.Message()
+	case link.Done:
+		l.untold, _ = frame.Message().(*wire.Status)
 	case link.Read:
 		coder.Parse(frame.Payload, func(c *coder.Coder) { coder.Number(c, &l.limit, 4) })
 	}
@@ -254,12 +259,21 @@ func (s *session) sendOutbox() (err error) {
 	for ; len(letters) > 0 && err == nil; letters = letters[1:] {
 		switch m := letters[0].message; {
 		case m == nil:
+			if untold := letters[0].untold; untold != nil {
+				err = s.noteStatus(untold)
+			}
 			select {
 			case s.turn <- letters[0].limit:
 			case <-s.ctx.Done():
 			}
 		case statusIn(m) != nil:
-			err = s.sendStatus(m, statusIn(m))
+			if err = s.noteStatus(statusIn(m)); err == nil || err == errLostStanding {
+				err = errors.Join(err, s.conn.Send(m))
+				s.wake(&s.following) // the client may be entitled to more
+			}
+		case letters[0].last:
+			s.conn.Send(m)
+			s.disconnect()
 		default:
 			err = s.conn.Send(m)
 			s.noteSent(m)
@@ -279,18 +293,17 @@ func statusIn(m wire.Message) *wire.Status {
 
 var errLostStanding = errors.New("the client has lost its standing")
 
-// sendStatus sends a Status as the server made it. If a member has had to wait for its first, the server is told.
+// noteStatus acts on a Status before the client is sent it. If a member has had to wait for its first, the server is told.
 //
 // It also gives a client in good standing its seat. Other clients stay among the unauthenticated
 // connections. Otherwise neither excluding nor suspending them would free their seats.
-func (s *session) sendStatus(m wire.Message, status *wire.Status) error {
+func (s *session) noteStatus(status *wire.Status) error {
 	if !s.openedAt.IsZero() && status.Standing == federation.Enrolled && (time.Since(s.openedAt) > late || connlimit.HeldUp(s.ctx, late)) {
 		s.front.link.Put(link.HeldUp, s.id, link.AppendTurn(nil, connlimit.TurnTime(s.ctx)))
 	}
 	s.openedAt = time.Time{}
 	_, b := s.entitlement()
 	if b != nil && (status.Standing != federation.Enrolled || status.Client != b.client) {
-		s.conn.Send(m)
 		return errLostStanding
 	}
 	if b == nil && status.Standing == federation.Enrolled {
@@ -308,8 +321,7 @@ func (s *session) sendStatus(m wire.Message, status *wire.Status) error {
 		s.limiter = b.messages
 	}
 	s.mu.Unlock()
-	defer s.wake(&s.following) // the client may be entitled to more
-	return s.conn.Send(m)
+	return nil
 }
 
 // sendRounds sends the rounds that the client follows, as far as they are published.

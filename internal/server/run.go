@@ -22,8 +22,8 @@ const shortageInterval = time.Second
 // Run runs a server until ctx ends, and then returns nil. It returns an error only if the
 // server cannot start, has proof of a second history, or has its data moved from under it.
 //
-// A server passes from one era to the next as it would restart, so that nothing in its
-// memory outlives an era. See "Eras" in docs/protocol/federation.md.
+// A server passes from one era to the next as it would restart, so that no secret in its
+// memory outlives an era. Only its [ports] stay open. See "Eras" in docs/protocol/federation.md.
 func Run(ctx context.Context, config Config) error {
 	if err := checkNotForked(config); err != nil {
 		return err
@@ -33,7 +33,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	known := federation.NewDirectory(newest)
-	webPort := newWebPort(config)
+	ports := newPorts(config)
+	defer ports.close()
 	config.withheld = withhold.NewKeeper(config.Path(withhold.File))
 	config.tookPart = new(atomic.Bool)
 	for ; ; config.warm = true {
@@ -42,13 +43,14 @@ func Run(ctx context.Context, config Config) error {
 		if _, err := config.Federation.Number(config.Key); err != nil {
 			runEra = runUnseated
 		}
-		next, err := runEra(ctx, config, webPort)
+		next, err := runEra(ctx, config, ports)
 		for config.warm && passingCause(err) != nil {
 			config.Logger.Warn("cannot begin the new era yet, and will try again", "err", passingCause(err))
+			ports.close() // so that callers turn to another server
 			if !wait.Sleep(ctx, shortageInterval) {
 				return nil
 			}
-			next, err = runEra(ctx, config, webPort)
+			next, err = runEra(ctx, config, ports)
 		}
 		if err != nil || ctx.Err() != nil {
 			return err

@@ -89,13 +89,7 @@ func (c *stateChecker) confirm(ctx context.Context) error {
 	if err := c.log.Confirm(ctx); err != nil {
 		return err
 	}
-	var final uint64
-	var lastOfEra bool
-	c.replica.View(func(l *ledger.Ledger) {
-		succession, carried := l.Succession()
-		final = l.NumFinal()
-		lastOfEra = carried && final >= succession.First
-	})
+	final, lastOfEra := c.finalRounds()
 	switch {
 	case lastOfEra:
 		return errUnconfirmed // this log cannot show what the next era has published
@@ -103,6 +97,16 @@ func (c *stateChecker) confirm(ctx context.Context) error {
 		return nil
 	}
 	return c.archive.Wait(ctx, final-1)
+}
+
+// finalRounds returns how many rounds the ledger has made final, and whether those are all of this era's.
+func (c *stateChecker) finalRounds() (final uint64, lastOfEra bool) {
+	c.replica.View(func(l *ledger.Ledger) {
+		succession, carried := l.Succession()
+		final = l.NumFinal()
+		lastOfEra = carried && final >= succession.First
+	})
+	return final, lastOfEra
 }
 
 // upToDate reports whether the server lacked nothing a moment ago. A pause can make that out of date

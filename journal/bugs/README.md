@@ -374,7 +374,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1086](bug-1086-standby-words.md) | A server that stood by gave false reasons |
 | [1087](bug-1087-old-undo.md) | An upgrade reverses cd2b45a's last undo (open) |
 | [1088](bug-1088-old-mirror-list.md) | The new `withhold` locks a mirror of cd2b45a out (open) |
-| [1089](bug-1089-front-half-closed.md) | A front answers 503 to a half-closed request (open) |
+| [1089](bug-1089-front-half-closed.md) | A front answered 503 to a half-closed request |
 | [1120](bug-1120-surge-starved-its-clients.md) | *surge* blamed the servers for clients whose own process stood still |
 | [1120](bug-1120-surge-starved-its-clients.md) | Two liars strand clients whose own process is short of CPU (open) |
 | [1121](bug-1121-liars-that-did-not-lie.md) | The drill's liars crashed, and one of their floods was refused unread |
@@ -401,3 +401,4 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1223](bug-1223-ticks-had-the-posts.md) | Each tick of the page did more work with a post than without |
 | [1224](bug-1224-second-page-during-lock.md) | An extension's second page misreported a lock |
 | [1225](bug-1225-crashed-extension.md) | Chromium does not start a crashed extension again (open) |
+| [1240](bug-1240-era-gap.md) | A change of era showed as an outage |

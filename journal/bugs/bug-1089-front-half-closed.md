@@ -1,7 +1,11 @@
-# A front answers 503 to a half-closed request (open)
+# A front answered 503 to a half-closed request
 
-A model that wrote none of the code found it on the real programs. No fix was tried, for lack of time.
+A model that wrote none of the code found it on the real programs.
 
-**Cause.** The proxy uses the request's context, which ends at a half-close. Try the site's `whileConnected`, and check that readers who have left do not then hold the front's calls.
+**Cause.** The proxy used the request's context, which ends at a half-close.
 
-**Test.** `TestAFrontPassesOnAHalfClosedRequest`, marked `front-half-closed`.
+**Fix.** It uses the connection's, as the site does.
+
+**Cost.** A reader who leaves during a long poll keeps its place for up to 30 s, like one who stays.
+
+**Test.** `TestAFrontPassesOnAHalfClosedRequest`.

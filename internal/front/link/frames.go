@@ -114,6 +114,9 @@ func (f Frame) Message() wire.Message {
 	return (&Pieces{net.Buffers{f.Payload}, len(f.Payload)}).Message()
 }
 
+// Everyone is the ID of no session. A Message to it ends the era.
+const Everyone = 0
+
 // Pieces gathers a long message. The zero value is empty.
 type Pieces struct {
 	pieces net.Buffers

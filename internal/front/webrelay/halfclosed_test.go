@@ -8,14 +8,12 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 func TestAFrontPassesOnAHalfClosedRequest(t *testing.T) {
-	knownbug.Mark(t, "front-half-closed")
 	var asked atomic.Bool
 	relay := NewRelay(func(context.Context, wire.Protocol) (net.Conn, error) { asked.Store(true); return nil, net.ErrClosed })
 	port := must.Get(net.Listen("tcp", "127.0.0.1:0"))

@@ -28,6 +28,8 @@ type Relay struct {
 	// Site and Streams are for the front's web port.
 	Site    http.Handler
 	Streams *tunnel.Streams
+	// Changing reports whether the server is between two eras. A call that fails meanwhile is repeated.
+	Changing func() bool
 
 	dial        func(context.Context, wire.Protocol) (net.Conn, error)
 	server      *http.Transport
@@ -38,7 +40,7 @@ type Relay struct {
 // NewRelay returns a relay that reaches its server with dial.
 func NewRelay(dial func(context.Context, wire.Protocol) (net.Conn, error)) *Relay {
 	life, end := context.WithCancel(context.Background())
-	r := &Relay{dial: dial, end: end}
+	r := &Relay{dial: dial, end: end, Changing: func() bool { return false }}
 	r.server = newTransport(func(ctx context.Context) (net.Conn, error) {
 		conn, err := dial(ctx, wire.FrontCallProtocol)
 		if err != nil {
@@ -51,11 +53,34 @@ func NewRelay(dial func(context.Context, wire.Protocol) (net.Conn, error)) *Rela
 		return forward(ctx, r.server, name, body)
 	})
 	// With Rewrite, the proxy adds no X-Forwarded-For, and removes any that a balancer has added.
-	r.Site = &httputil.ReverseProxy{Transport: r.server, ErrorLog: log.New(io.Discard, "", 0), ErrorHandler: unavailable, Rewrite: func(p *httputil.ProxyRequest) {
+	proxy := &httputil.ReverseProxy{Transport: patient{r}, ErrorLog: log.New(io.Discard, "", 0), ErrorHandler: unavailable, Rewrite: func(p *httputil.ProxyRequest) {
 		p.Out.URL.Scheme, p.Out.URL.Host, p.Out.Host = "http", siteHost, siteHost
 		p.Out.Body, p.Out.ContentLength = nil, 0 // the site reads none
 	}}
+	// A reader that has closed only its sending side still awaits the reply.
+	r.Site = http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		proxy.ServeHTTP(w, request.WithContext(web.WhileConnected(request)))
+	})
 	return r
+}
+
+// patient makes the calls that may be repeated.
+type patient struct{ *Relay }
+
+func (p patient) RoundTrip(request *http.Request) (*http.Response, error) {
+	for {
+		changing, attempt := p.Changing(), request.Clone(request.Context())
+		if request.GetBody != nil {
+			attempt.Body, _ = request.GetBody() // it is in memory
+		}
+		response, err := p.server.RoundTrip(attempt)
+		failed := err != nil || response.StatusCode == http.StatusServiceUnavailable
+		if !failed || !changing && !p.Changing() || !wait.Sleep(request.Context(), redialInterval) {
+			return response, err
+		} else if err == nil {
+			response.Body.Close()
+		}
+	}
 }
 
 func unavailable(w http.ResponseWriter, _ *http.Request, _ error) { web.Unavailable(w) }
@@ -93,7 +118,7 @@ func (r *Relay) Certificate(challenge bool) *tls.Certificate {
 }
 
 func (r *Relay) fetchCertificate(host string) *tls.Certificate {
-	der, _ := call(context.Background(), r.server, host, nil)
+	der, _ := call(context.Background(), patient{r}, host, nil)
 	chain, _ := x509.ParseCertificates(der)
 	if len(chain) == 0 {
 		return nil
@@ -115,7 +140,7 @@ func (k serverKey) Public() crypto.PublicKey { return k.leaf.PublicKey }
 
 func (k serverKey) Sign(_ io.Reader, digest []byte, _ crypto.SignerOpts) ([]byte, error) {
 	hash := sha256.Sum256(k.leaf.Raw)
-	signature, err := call(context.Background(), k.relay.server, signHost, slices.Concat(hash[:], digest))
+	signature, err := call(context.Background(), patient{k.relay}, signHost, slices.Concat(hash[:], digest))
 	if err != nil {
 		k.relay.certificate.Store(nil) // it may have been renewed
 	}

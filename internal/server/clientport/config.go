@@ -41,6 +41,8 @@ type Archive interface {
 type Notifier struct {
 	signal  wait.Signal
 	stalled atomic.Bool
+
+	settling atomic.Bool // the stall is only that of a new era, so far
 }
 
 // Published announces that a round has joined the archive.
@@ -48,8 +50,18 @@ func (n *Notifier) Published() { n.signal.Broadcast() }
 
 // SetStalled announces whether the server has stopped taking submissions.
 func (n *Notifier) SetStalled(stalled bool) {
-	n.stalled.Store(stalled)
+	if n.stalled.Store(stalled); !stalled {
+		n.settling.Store(false)
+	}
 	n.signal.Broadcast()
+}
+
+// Settle keeps members from being told of the stall with which a new era begins. Their first Status
+// waits until that stall is over, or patience is.
+func (n *Notifier) Settle(patience time.Duration) (stop func()) {
+	n.settling.Store(true)
+	timer := time.AfterFunc(patience, func() { n.settling.Store(false); n.signal.Broadcast() })
+	return func() { timer.Stop() }
 }
 
 // Stalled returns what was last given to SetStalled.

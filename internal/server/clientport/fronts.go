@@ -1,6 +1,7 @@
 package clientport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/front/link"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 // This file keeps track of the fronts, and says whether clients can count on them.
@@ -114,6 +117,30 @@ func (p *Port) Fronts() []FrontState {
 		states = append(states, state)
 	}
 	return states
+}
+
+// farewellTime is how long the fronts get to tell their clients of the next era.
+const farewellTime = time.Second
+
+// Farewell has each front tell its clients that a later era has begun, and hang up. Otherwise they would take the
+// end of this era for the loss of their servers. It returns when no client is left, or after a moment.
+func (p *Port) Farewell(ctx context.Context, era int) {
+	t := &p.fronts
+	t.mu.Lock()
+	links := []*frontLink{t.inner}
+	for _, f := range t.listed {
+		links = append(links, f.link, f.earlier)
+	}
+	t.mu.Unlock()
+	links = slices.DeleteFunc(links, func(l *frontLink) bool { return l == nil })
+	for _, l := range links {
+		l.conn.PutMessage(link.Message, link.Everyone, &wire.Era{Number: uint32(era)})
+	}
+	ctx, cancel := context.WithTimeout(ctx, farewellTime)
+	defer cancel()
+	hasClients := func(l *frontLink) bool { return len(l.allSessions()) > 0 }
+	for wait.Sleep(ctx, farewellTime/20) && slices.ContainsFunc(links, hasClients) {
+	}
 }
 
 // Trouble says why the fronts keep the server from vouching, or is empty.

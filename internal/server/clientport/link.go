@@ -154,7 +154,6 @@ func (l *frontLink) open(f link.Frame) error {
 	l.lastID, l.sessions[f.ID] = f.ID, s
 	l.mu.Unlock()
 	s.sendStatus(true)
-	l.conn.Put(link.Done, s.id, nil)
 	l.pace.Reserve()
 	return nil
 }

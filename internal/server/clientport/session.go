@@ -23,6 +23,7 @@ type session struct {
 
 	mu         sync.Mutex
 	lastStatus *wire.Status // the last one sent
+	untold     bool         // only the front has had it
 	slot       *slot        // nil until the client is known to be in good standing
 	ended      bool         // it gets no more statuses, and no slot
 	request    *request     // at most one is under way

@@ -79,10 +79,12 @@ func (l *frontLink) keepInformed() {
 // Every Status is read afresh, and whole: an old admission beside a new round would clear a copied folder.
 //
 // It also gives a client in good standing its slot. The front hangs up on one who loses that standing.
+// The first Status is the reply to Opened, so Done goes with it.
 func (s *session) sendStatus(stallIsNews bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	config := &s.link.port.config
+	settling := config.Notifier.settling.Load() // read first, or the Status might show a stall that is over
 	status := wire.Status{Next: config.Archive.NextRound(), Stalled: config.Notifier.Stalled()}
 	config.Replica.View(func(l *ledger.Ledger) {
 		status.Client, status.Standing = l.Lookup(s.client.Key)
@@ -92,7 +94,7 @@ func (s *session) sendStatus(stallIsNews bool) {
 	})
 	last := s.lastStatus
 	if s.ended || last != nil && last.Standing == status.Standing && last.Client == status.Client && last.Ticket == status.Ticket &&
-		(last.Stalled == status.Stalled || status.Stalled && !stallIsNews) {
+		(last.Stalled == status.Stalled || status.Stalled && !stallIsNews) && (settling || !s.untold) {
 		return
 	}
 	config.Replica.View(func(l *ledger.Ledger) { status.Last = l.LastAdmission(s.client.Key) })
@@ -103,5 +105,12 @@ func (s *session) sendStatus(stallIsNews bool) {
 	// Moves are read after the standing, so that a client that hears of its enrolment has heard of every earlier move.
 	s.link.announce()
 	s.lastStatus = new(status)
+	if s.untold = last == nil && settling && status.Stalled && status.Standing == federation.Enrolled; s.untold {
+		s.link.conn.PutMessage(link.Done, s.id, s.lastStatus) // so that the member has its seat meanwhile
+		return
+	}
 	s.sendAttested(nil, s.lastStatus)
+	if last == nil {
+		s.link.conn.Put(link.Done, s.id, nil)
+	}
 }

@@ -49,6 +49,9 @@ func Serve(ctx context.Context, l net.Listener, limits Limits, handle Handler, o
 	}
 }
 
+// acceptPause follows a failure to accept.
+const acceptPause = 20 * time.Millisecond
+
 // acceptsPerTurn is how many callers are let in before all other ready work has the processor. Each step of the log
 // would otherwise wait behind thousands. It is above one, so that callers queue for [AwaitTurn], and not unseen in the kernel.
 const acceptsPerTurn = 16
@@ -64,7 +67,7 @@ func (t *tracker) serve(ctx context.Context, l net.Listener, handle Handler, han
 		conn, err := l.Accept()
 		if err != nil {
 			// Out of file descriptors, most likely. The error may name an address, so it is dropped.
-			time.Sleep(20 * time.Millisecond)
+			time.Sleep(acceptPause)
 			continue
 		}
 		ctx, cancel := context.WithCancel(ctx)

@@ -9,7 +9,7 @@ import (
 func WithRemovals(handler http.Handler, o Options, removals func() any) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", handler)
-	(&site{Options: Options{Confirm: o.Confirm}}).routeGroup(mux, plainError)("GET /api/v1/removals", o.newest(func(*http.Request) (reply, error) {
+	(&site{Options: o}).routeGroup(mux, plainError)("GET /api/v1/removals", o.newest(func(*http.Request) (reply, error) {
 		body, err := json.Marshal(removals())
 		return newReply(jsonType, cacheNever, append(body, '\n')), err
 	}))

@@ -71,6 +71,8 @@ type Options struct {
 	// the call. Without that the site calls nothing the newest and no round unpublished, and answers 503 instead.
 	// The front page and search then show the archive, with a notice.
 	Confirm func(context.Context) error
+	// ConfirmWait, if set, is how long Confirm may take, in place of five seconds.
+	ConfirmWait time.Duration
 }
 
 // ageHeader tells "not published yet" from any other 404. It has the age of that knowledge in seconds, always 0.
@@ -92,7 +94,7 @@ func inDoubt(r *http.Request) bool { return r.Context().Value(confirmedKey{}) ==
 
 // confirmed returns the request, marked with whether it could be confirmed.
 func (o Options) confirmed(r *http.Request) *http.Request {
-	ctx, cancel := context.WithTimeout(whileConnected(r), maxConfirmWait)
+	ctx, cancel := context.WithTimeout(WhileConnected(r), cmp.Or(o.ConfirmWait, maxConfirmWait))
 	defer cancel()
 	return r.WithContext(context.WithValue(r.Context(), confirmedKey{}, o.Confirm(ctx) == nil))
 }
@@ -207,7 +209,7 @@ func (s *site) routeGroup(
 	var pool bodyPool
 	// A first try fails with errBehind if the request must be confirmed, since no turn may wait for that.
 	work := func(header http.Header, r *http.Request, e endpoint, firstTry bool) (response, error) {
-		waiting, cancel := context.WithTimeout(whileConnected(r), maxQueueWait)
+		waiting, cancel := context.WithTimeout(WhileConnected(r), maxQueueWait)
 		defer cancel()
 		leave, ok := turns.enter(waiting, r)
 		if !ok {
