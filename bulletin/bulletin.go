@@ -101,6 +101,15 @@ func NewReader(fed *federation.Federation, urls ...string) *Reader {
 	return r
 }
 
+// Sources returns the base URLs that the Reader reads from at present. Their number and order never change.
+func (r *Reader) Sources() []string {
+	urls := make([]string, r.sources)
+	for i := range urls {
+		urls[i] = r.url(i)
+	}
+	return urls
+}
+
 // Latest returns the newest round, or [ErrNotPublished] if there is none.
 //
 // An old round verifies as well as a new one, so Latest asks everyone and takes

@@ -219,3 +219,4 @@ The author of [that change](bugs/bug-1030-feigned-queue.md) wrote this list. Nob
 | `TestEveryTickPaintsThePageAgain` | Gone with the repainting. `TestThePageDrawsAPostsNewsOnlyForItsOwner` and `TestTrapTicksAreTheSameWithAPostAndWithout` replace it |
 | Tests of the page that wait for "Published", and those that make it fail | They press Update, and read the posts from `mine` |
 `TestTheSiteAnswersThroughAChangeOfEra` held the server between two eras until it had its reply, which only the next era can give. It now sends the request there, and reads the reply afterwards. It asks a front too.
+`TestAnUndoByTheOldProgramOutlastsTheUpgrade` no longer insists that the command has written `notices.toml`. `TestWithholdLeavesAnOldMirrorAListThatItCanRead` no longer lets it refuse.

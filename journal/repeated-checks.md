@@ -382,8 +382,6 @@ The testers of that commit, and of the fixes after it, left these leads. Unless 
 - Seen once each: five emptied disks stayed `repairing` through the next long round.
 - Shown in a unit test: a newcomer's wait that began in long rounds keeps its count when rounds become short. Five rounds of ten minutes became five of 30 s. The folder does not keep the period for which it was drawn. See [bug 1220](bugs/bug-1220-wait-of-another-period.md).
 - Shown in a unit test: if a clock is [set back](bugs/bug-877-visit-clock-set-back.md) during a sleep, the client sees only the sum of both. After a sleep of 50 minutes, its visit was 31 to 52 minutes late. See [bug 1221](bugs/bug-1221-set-back-asleep.md).
-- A mirror waits up to an hour before it asks again for a text whose only holder was down. It has one backoff for all its sources, where a server has one for each.
-- `withhold` in a copy of a home takes the real server for a stopped one, and erases only the copy's text.
 - Seen: in the extension, during Lock, a second page says "could not go on" for a second. It keeps saying "locked" after the first unlocks, and then opens with any passphrase. See [bug 1224](bugs/bug-1224-second-page-during-lock.md).
 - Seen: a request that is under way when a front's link times out gets a closed connection, and not a 503.
 - `vote upgrade` cannot check an old server's folder, so the fence can land in a copy.
@@ -401,8 +399,5 @@ A model that wrote none of the code judged three runs with new seeds, without li
 
 It left these leads.
 
-- In that stuck round, the two servers that had opened it advised against the void that was the only way out.
-- Seen twice, and not mended: started too soon in a home that an old server was moved to, the new program writes files, and says that it needs no help.
-- In that wait, `status` also says that the change goes on by itself.
 - From reading: after three servers are rebuilt at once, a visitor may seal its only header to their lost keys. See [bug 1222](bugs/bug-1222-false-first-number.md).
 - From reading: a desk whose requests take over 4 s may never call itself current. One that lacks a text may export with no notice.

@@ -108,7 +108,7 @@ Batches and dealings changed the messages and the ledger's rules, but the progra
 
 **The first fence does not hold 77fa7de7.** That program takes it down whenever it opens the data folder, as the last step of its own upgrade.
 So there is a second, at `era.toml.new`. By then the old program has saved the succession, written the permit and erased its log, and has signed nothing in the new era.
-Its cost is the one named above: a server that cannot write `federation.toml` just then keeps no trace of the succession, and must learn it from a peer.
+Its cost is the one named above: a server that cannot write `federation.toml` just then keeps no trace of the succession, and must learn it from a peer. So [`vote upgrade` checks that file](bugs/bug-1241-succession-saved-nowhere.md).
 
 Both old programs read the same vote, and a 77fa7de7 server may hold an era snapshot in cd2b45a's bytes. So the direct upgrade from cd2b45a stays, at the cost of one name in a list.
 A fence can still be [lost in a move](bugs/bug-992-fence-lost-in-a-move.md).

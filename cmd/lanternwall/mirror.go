@@ -36,7 +36,8 @@ feed, API and transparency log as a server. It needs no key and nobody's permiss
 		if err != nil {
 			return err
 		}
-		m, err := mirror.Open(*dir, fed)
+		log := cli.DetachOutput(cmd, false, slog.LevelInfo)
+		m, err := mirror.OpenWhenAble(cmd.Context(), *dir, fed, log)
 		if err != nil {
 			return err
 		}
@@ -50,7 +51,6 @@ feed, API and transparency log as a server. It needs no key and nobody's permiss
 		if site.Contact == "" && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 			return errors.New("a public mirror must say where to report an unlawful post: give an address with --contact")
 		}
-		log := cli.DetachOutput(cmd, false, slog.LevelInfo)
 		reader.OnError = cli.RateLimitErrors(func(url string, err error) { log.Warn("a server failed; still trying", "server", url, "error", err) })
 		fmt.Fprintf(cmd.OutOrStdout(), "Mirroring %q at http://%s/\n", fed.Name, listener.Addr())
 		return m.Run(cmd.Context(), reader, listener, log)

@@ -20,10 +20,11 @@ import (
 // Config is all that [Run] needs.
 type Config struct {
 	homedir.Contents
-	Logger   *slog.Logger
-	warm     bool             // this process has seen the present era begin
-	tookPart *atomic.Bool     // this process has been free to sign in some era
-	withheld *withhold.Keeper // outlasts eras
+	Logger     *slog.Logger
+	warm       bool             // this process has seen the present era begin
+	eraUnsaved bool             // the federation's file could not take that era
+	tookPart   *atomic.Bool     // this process has been free to sign in some era
+	withheld   *withhold.Keeper // outlasts eras
 	// Restart replaces the process with a new one, and returns only if it cannot. A server calls it
 	// when it has retired. Load sets it to fail, since the process may do more than run this server.
 	Restart func() error

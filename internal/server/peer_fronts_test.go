@@ -1,15 +1,20 @@
 package server_test
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/front/remote"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
@@ -50,4 +55,32 @@ func TestStatusCountsAPeerThatIsNotServing(t *testing.T) {
 	g.waitUntil("server 7 warns", func() bool { return g.status(1).State == health.Keyless && g.advises(7, faulty) })
 	g.waitUntil("server 1 has a key", func() bool { g.waitPublished(g.closeRound(), 1); return g.status(1).State == health.Serving })
 	g.waitUntil("the warning ends", func() bool { return !g.advises(7, faulty) })
+}
+
+// Server 1 is restored without its list of fronts, and its operator adds the front anew.
+func TestAFrontOutlastsItsServersListOfFronts(t *testing.T) {
+	slowtest.Mark(t)
+	g, file := createCluster(t, federation.DefaultTables), filepath.Join(t.TempDir(), "east.front")
+	add := func() {
+		must.Get(0, operator.AddFront(g.Home(1), "east", file, operator.FrontOptions{Clients: g.fed.Server(2).ClientAddress, Web: homedir.NoWeb}))
+	}
+	add()
+	g.start(1)
+	front := must.Get(remote.Load(file))
+	front.Logger = slog.New(slog.NewTextHandler(&g.logs[1], nil))
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		if err := remote.Run(t.Context(), front); err != nil {
+			t.Errorf("the front has exited: %v", err)
+		}
+	})
+	links := func() int { return strings.Count(g.logs[1].String(), "msg=linked") }
+	g.waitUntil("it has linked", func() bool { return links() > 0 })
+	must.Get(0, os.Remove(filepath.Join(g.Home(1), homedir.FrontsFile)))
+	g.waitUntil("it says what is wrong", func() bool { return t.Failed() || strings.Contains(g.logs[1].String(), "no longer lists") })
+	before := links()
+	must.Get(0, os.Remove(file))
+	add()
+	g.waitUntil("it has linked with its new file", func() bool { return t.Failed() || links() > before })
 }

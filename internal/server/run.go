@@ -3,7 +3,9 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -67,10 +69,27 @@ func Run(ctx context.Context, config Config) error {
 				" may still lead to the departed server: correct it, and restart this one", "route", succession.Seat)
 		}
 		// The data folder will have the new era too, so a home folder that is read-only loses little.
-		if err := homedir.SaveFederation(config.Path(homedir.FederationFile), known.Federation()); err != nil {
+		err = homedir.SaveFederation(config.Path(homedir.FederationFile), known.Federation())
+		if config.eraUnsaved = err != nil; config.eraUnsaved {
 			config.Logger.Warn("cannot keep the change in the federation file", "err", err)
 		}
 	}
+}
+
+// saveEra must come before the last era's log is erased. That log may have the only other copy of the succession.
+func (c Config) saveEra() error {
+	if !c.eraUnsaved {
+		return nil
+	}
+	data := c.Path(homedir.DataDir)
+	err := durable.MkdirAll(data)
+	if err == nil {
+		err = durable.WriteFile(filepath.Join(data, homedir.NextEraFile), c.Federation.Marshal())
+	}
+	if err != nil {
+		return fmt.Errorf("cannot keep the federation's new era in %s (%w): check the disk and its permissions", data, err)
+	}
+	return nil
 }
 
 // passingCause returns the cause of err if the disk fails, or the machine lacks files, room or memory, and otherwise nil.

@@ -1,14 +1,18 @@
 package server_test
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/tls"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/sys/version"
@@ -28,15 +32,8 @@ func TestStatusHasEachPeersVersion(t *testing.T) {
 func TestStatusNamesAPeerThatRunsAnotherVersion(t *testing.T) {
 	slowtest.Mark(t)
 	g := createCluster(t, federation.DefaultTables)
-	anyKey := func(ed25519.PublicKey) bool { return true }
-	config := must.Get(wire.PinnedTLS(g.Secrets.Key(2).Identity, anyKey, "lanternwall/1"))
-	old := must.Get(tls.Listen("tcp", g.fed.Server(2).PeerAddress, config))
+	old := g.startOtherVersion(2, "lanternwall/1")
 	defer old.Close()
-	go func() {
-		for conn, err := old.Accept(); err == nil; conn, err = old.Accept() {
-			go func() { io.Copy(io.Discard, conn); conn.Close() }()
-		}
-	}()
 	g.start(1)
 	others := func() (servers []int) {
 		for _, p := range g.status(1).Peers {
@@ -50,4 +47,29 @@ func TestStatusNamesAPeerThatRunsAnotherVersion(t *testing.T) {
 	old.Close()
 	g.start(2)
 	g.waitUntil("server 1 has seen the upgrade", func() bool { return others() == nil })
+}
+
+// startOtherVersion answers at server n's port for peers, with another protocol.
+func (g *testCluster) startOtherVersion(n int, protocol wire.Protocol) io.Closer {
+	anyKey := func(ed25519.PublicKey) bool { return true }
+	config := must.Get(wire.PinnedTLS(g.Secrets.Key(n).Identity, anyKey, protocol))
+	old := must.Get(tls.Listen("tcp", g.fed.Server(n).PeerAddress, config))
+	go func() {
+		for conn, err := old.Accept(); err == nil; conn, err = old.Accept() {
+			go func() { io.Copy(io.Discard, conn); conn.Close() }()
+		}
+	}()
+	return old
+}
+
+// Server 1 has moved without its data in a later era, and was started with the wrong program.
+func TestAMovedServerSaysThatItsPeersRunAnotherVersion(t *testing.T) {
+	slowtest.Mark(t)
+	g := createCluster(t, federation.DefaultTables)
+	must.Get(0, os.WriteFile(filepath.Join(g.Home(1), homedir.FederationFile), g.Secrets.Replaced(7, 10).Marshal(), 0o600))
+	for n := 2; n <= 4; n++ {
+		defer g.startOtherVersion(n, "lanternwall/1 era 1").Close()
+	}
+	g.start(1)
+	g.waitUntil("it names the cause", func() bool { return bytes.Contains(g.getPrivate(1, "/status"), []byte("another version")) })
 }

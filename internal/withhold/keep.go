@@ -40,6 +40,8 @@ type Keeper struct {
 	own          List             // file, with the archive's notices
 	serials      List             // as last saved in the archive
 	applied      archive.Withheld // nil unless the archive obeys it
+	unadopted    bool             // as last seen on disk: see [isUnadopted]
+	adopted      bool             // this process is to change that
 }
 
 // ErrNotApplied means that the list is sound, but that the archive could not be made to obey it.
@@ -64,6 +66,11 @@ func (k *Keeper) load() error {
 	list, bound, err := loadFor(k.path, k.archive.Federation())
 	if err == nil {
 		k.file, k.unbound = list, !bound && len(list) > 0
+	}
+	var hasOldList bool
+	if k.unadopted, hasOldList = isUnadopted(k.path, k.archive.Dir()); hasOldList && err == nil {
+		k.own = list
+		return nil
 	}
 	own, serialsErr := withoutOldLiftings(k.file, k.archive)
 	k.own = own.withNotices(k.archive.Notices())
@@ -97,6 +104,7 @@ func (k *Keeper) Learn(logged List) (unlogged List) {
 	k.logged = logged
 	if k.applied != nil && k.erase() == nil { // Watch reports a failure, and tries again
 		k.confirmed.Store(true)
+		k.adopted = true // its peers run this program too
 	}
 	return k.own.Unlogged(logged)
 }
@@ -131,8 +139,10 @@ func (k *Keeper) saveLearnt() error {
 		return nil // a command is changing the list
 	}
 	defer unlock()
-	if err = k.load(); err == nil && learnt {
+	if err = k.load(); err == nil && learnt && k.adopted {
 		err = Save(k.path, k.own.merged(k.logged))
+	} else if err == nil && learnt {
+		err = SaveBeside(k.archive.Dir(), k.path, k.own.merged(k.logged))
 	}
 	if err != nil {
 		return err

@@ -102,7 +102,7 @@ func (l List) Unlogged(logged List) List {
 }
 
 type listFile struct {
-	Version  int         `toml:"version"`
+	Version  int         `toml:"version,omitempty"`
 	Withheld []fileEntry `toml:"withheld"`
 	Lifted   []fileEntry `toml:"lifted,omitempty"`
 }
@@ -170,7 +170,9 @@ func load(path string) (list List, owner []byte, err error) {
 }
 
 // Save replaces a list. It stays the list of the same federation.
-func Save(path string, list List) error {
+func Save(path string, list List) error { return save(path, list, version) }
+
+func save(path string, list List, version int) error {
 	file := listFile{Version: version}
 	byPlace := func(a, b archive.Place) int { return cmp.Or(cmp.Compare(a.Round, b.Round), a.Post-b.Post) }
 	for _, p := range slices.SortedFunc(maps.Keys(list), byPlace) {

@@ -10,7 +10,9 @@ import (
 
 // A notice has no serial. This file keeps those beside the notices, so that a restored list cannot lift a later withholding.
 
-func serialsPath(a *archive.Archive) string { return filepath.Join(a.Dir(), "notices.toml") }
+const serialsFile = "notices.toml"
+
+func serialsPath(a *archive.Archive) string { return filepath.Join(a.Dir(), serialsFile) }
 
 // saveSerials saves the withholdings that are in force, unless that has been done.
 func (k *Keeper) saveSerials() error {
@@ -19,12 +21,12 @@ func (k *Keeper) saveSerials() error {
 	for place, e := range serials { // a list that was lost has forgotten its serials
 		serials[place] = Entry{e.Reason, max(e.Serial, k.serials[place].Serial)}
 	}
-	if maps.Equal(serials, k.serials) {
+	if k.unadopted && (!k.adopted || k.applied == nil) || !k.unadopted && maps.Equal(serials, k.serials) {
 		return nil
 	}
 	err := Save(serialsPath(k.archive), serials)
 	if err == nil {
-		k.serials = serials
+		k.serials, k.unadopted = serials, false
 	}
 	return err
 }

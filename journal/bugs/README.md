@@ -372,8 +372,8 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1084](bug-1084-failed-withholding.md) | A withholding that failed ended a start, and `status` was silent |
 | [1085](bug-1085-faulty-peers-unseen.md) | Status said "All is well" beside peers that were not serving |
 | [1086](bug-1086-standby-words.md) | A server that stood by gave false reasons |
-| [1087](bug-1087-old-undo.md) | An upgrade reverses cd2b45a's last undo (open) |
-| [1088](bug-1088-old-mirror-list.md) | The new `withhold` locks a mirror of cd2b45a out (open) |
+| [1087](bug-1087-old-undo.md) | An upgrade reversed cd2b45a's last undo |
+| [1088](bug-1088-old-mirror-list.md) | The new `withhold` locked a mirror of cd2b45a out |
 | [1089](bug-1089-front-half-closed.md) | A front answered 503 to a half-closed request |
 | [1120](bug-1120-surge-starved-its-clients.md) | *surge* blamed the servers for clients whose own process stood still |
 | [1120](bug-1120-surge-starved-its-clients.md) | Two liars strand clients whose own process is short of CPU (open) |
@@ -402,3 +402,9 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1224](bug-1224-second-page-during-lock.md) | An extension's second page misreported a lock |
 | [1225](bug-1225-crashed-extension.md) | Chromium does not start a crashed extension again (open) |
 | [1240](bug-1240-era-gap.md) | A change of era showed as an outage |
+| [1241](bug-1241-succession-saved-nowhere.md) | A log was erased before its succession was saved |
+| [1242](bug-1242-too-soon-after-a-move.md) | Started too soon in a moved home, a server said that it needed no help |
+| [1243](bug-1243-front-exited-unlisted.md) | A front exited when its server was restored without `fronts.toml` |
+| [1244](bug-1244-mirror-patience.md) | A mirror gave up on its list, and was slow to ask for a text |
+| [1245](bug-1245-withhold-in-a-copy.md) | `withhold` in a copy of a home reported success |
+| [1246](bug-1246-misleading-advice.md) | `status` misled during a wait, and in a stuck round |

@@ -1,7 +1,12 @@
-# An upgrade reverses cd2b45a's last undo (open)
+# An upgrade reversed cd2b45a's last undo
 
-A model that wrote none of the code found it on the real programs. No fix was tried, for lack of time.
+A model that wrote none of the code found it on the real programs.
 
-**Cause.** That program lifts by deleting the entry. To the new one that looks like a restored list, which must lift nothing.
+**Cause.** That program lifts by deleting the entry. To the new one that looked like a restored list, which must lift nothing.
 
-**Test.** `TestAnUndoByTheOldProgramOutlastsTheUpgrade`, marked `old-undo`.
+**Fix.** A folder's list keeps cd2b45a's form and meaning until a later program has *adopted* the folder, by writing `archive/notices.toml` or a list with a version.
+A mirror does that when it opens the folder, and a server once its log is current. No command does.
+
+**Cost.** Until then a list with no version lifts what it leaves out, as it would under that program. Every archive now has `notices.toml`, even if it is empty.
+
+**Tests.** `TestAnUndoByTheOldProgramOutlastsTheUpgrade` and `TestAnOldListLiftsNothingInAFolderThatWasAdopted`.

@@ -1,7 +1,12 @@
-# The new `withhold` locks a mirror of cd2b45a out (open)
+# The new `withhold` locked a mirror of cd2b45a out
 
-A model that wrote none of the code found it on the real programs. No fix was tried, for lack of time.
+A model that wrote none of the code found it on the real programs.
 
 **Cause.** [Bug 990](bug-990-withhold-before-upgrade.md)'s check knows an old folder only by its log. A mirror and a moved home have none.
 
-**Test.** `TestWithholdLeavesAnOldMirrorAListThatItCanRead`, marked `old-mirror-list`.
+**Fix.** In a folder that has not been [adopted](bug-1087-old-undo.md), the command writes the old form, which every release reads.
+Refusing was no option, since a mirror of 6a51bb91 that has withheld nothing looks the same.
+
+**Cost.** Such an entry has no serial.
+
+**Test.** `TestWithholdLeavesAnOldMirrorAListThatItCanRead`.

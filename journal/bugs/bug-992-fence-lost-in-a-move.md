@@ -13,6 +13,9 @@ These were judged from its code:
 | Taking over an era that has blocks | That needs the old rules |
 | A vote that lasts a minute, cast again by a command that watches the fence | It only narrows the gap, and five operators must keep a command running at once |
 
+A second look found no fence either, and a reason why there is none. A voter that is restored from a backup older than its vote has the same bytes as one that never voted.
+Five such servers are just the old program with a change that has carried, and that program must run it. So only a takeover of an era with blocks could mend this.
+
 **What was done.** `vote upgrade` and the changelog say to run it again after a move, which puts the fence back. The refusal says to keep the data and vote again. That is advice, and no fix.
 Followed once with the real programs, it brought all seven to `serving`.
 

@@ -51,12 +51,14 @@ func Run(ctx context.Context, c Config) error {
 	seldom, hasLinked := &rate.Sometimes{Interval: time.Minute}, false
 	ports := &ports{config: c}
 	defer ports.close()
+	unlisted := &rate.Sometimes{Interval: time.Minute}
 	for pause := minRedial; ; pause = min(2*pause, maxRedial) {
 		conn, secure, err := c.dial(ctx, wire.FrontProtocol)
 		if ports.opened = false; err == nil {
 			err = ports.serve(ctx, conn, secure)
 		}
-		if !ports.isChanging() {
+		changing := ports.isChanging()
+		if !changing {
 			ports.close()
 		}
 		switch {
@@ -65,11 +67,19 @@ func Run(ctx context.Context, c Config) error {
 			return nil
 		case ports.err != nil:
 			return ports.err
-		case ports.isChanging():
+		case changing:
 			pause, hasLinked = minRedial/2, true
 		case ports.opened:
 			c.Logger.Warn("the link has broken, so this front takes no clients until it has another", "err", err)
 			pause, hasLinked = minRedial, true
+		case hasLinked && errors.Is(err, wire.ErrUnlisted): // the server may have been restored without its list
+			unlisted.Do(func() {
+				c.Logger.Warn("the server no longer lists this front, which will keep trying", "check",
+					"unless you have removed it, run `lanternwall front add` there, and put the new file in place of "+c.File)
+			})
+			if f, err := homedir.LoadFront(c.File); err == nil {
+				c.Front, ports.config.Front = f, f
+			}
 		case errors.Is(err, wire.ErrUnlisted):
 			return fmt.Errorf("%w: run `lanternwall front add` there, and use the new file", err)
 		case !hasLinked && errors.Is(err, wire.ErrWrongKey):

@@ -90,7 +90,25 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 		m.Close()
 		return nil, err
 	}
+	m.withheld.Adopt()
 	return m, nil
+}
+
+// OpenWhenAble is [Open], but waits for as long as the disk keeps it from erasing the withheld posts.
+func OpenWhenAble(ctx context.Context, dir string, fed *federation.Federation, log *slog.Logger) (*Mirror, error) {
+	seldom := rate.Sometimes{Interval: time.Minute}
+	for {
+		m, err := Open(dir, fed)
+		if !errors.Is(err, withhold.ErrNotApplied) {
+			return m, err
+		}
+		seldom.Do(func() {
+			log.Error("serving nothing until the list of withheld posts is in force; still trying", "error", err)
+		})
+		if !wait.Sleep(ctx, retryInterval) {
+			return nil, err
+		}
+	}
 }
 
 // checkOwnFile refuses a federation file that this mirror would replace, unless it is of the same
@@ -137,11 +155,30 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 	group.Go(func() error { m.reportProgress(running, reader, log); return nil })
 	group.Go(func() error { m.answerQuestions(running, reader); return nil })
 	group.Go(func() error { m.withheld.Watch(running, log); return nil })
-	group.Go(func() error { withhold.FetchMissing(running, m.archive, reader.Round); return nil })
+	group.Go(func() error { withhold.FetchMissing(running, m.archive, reader.Round); return nil }) // which follows moves
+	for i := range reader.Sources() {
+		group.Go(func() error { withhold.FetchMissing(running, m.archive, askOnly(reader, i)); return nil })
+	}
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
 	return nil
+}
+
+// askOnly returns a way to ask one of reader's sources. A holder that was down is then asked
+// again soon, however often the others have said that they lack the text.
+func askOnly(reader *bulletin.Reader, source int) func(context.Context, uint64) (*record.Round, error) {
+	var one *bulletin.Reader // kept, since it remembers a Retry-After
+	return func(ctx context.Context, n uint64) (*record.Round, error) {
+		if url := reader.Sources()[source]; one == nil || one.Sources()[0] != url {
+			one = bulletin.NewReader(reader.Federation(), url)
+			one.Transport = reader.Transport
+		}
+		if err := one.Learn(reader.Federation()); err != nil {
+			return nil, err
+		}
+		return one.Round(ctx, n)
+	}
 }
 
 func (m *Mirror) copyRounds(ctx context.Context, reader *bulletin.Reader, log *slog.Logger) error {

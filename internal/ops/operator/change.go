@@ -157,7 +157,9 @@ func describeEras(w io.Writer, f *federation.Federation) {
 
 func (r *Report) assessChanges() {
 	for _, c := range r.Changes {
-		if c.FirstRound != 0 {
+		if c.FirstRound != 0 && r.Waiting != nil {
+			r.advise("A change has carried. It takes effect at round %d, once this server's wait is over.", c.FirstRound)
+		} else if c.FirstRound != 0 {
 			r.advise("A change has carried. Keep this server running: it goes on by itself at round %d.", c.FirstRound)
 		} else if !slices.Contains(c.Servers, r.Server) {
 			r.advise("A vote is open that %s. If you agree, and have checked any card with its owner, cast the same `lanternwall vote`.",

@@ -92,6 +92,7 @@ func TestAdvice(t *testing.T) {
 		{"`lanternwall vote void 10`", 2, func(s *health.Status) { s.Rounds[0].Stage, s.Time = health.Stuck, s.Time.Add(time.Hour) }},
 		{"lacks a seed of round 10", 3, func(s *health.Status) { s.Rounds[0].Stage, s.Rounds[0].LacksSeeds = health.Stuck, true }},
 		{"has opened its posts, so do not void it", 1, func(s *health.Status) { s.Rounds[0].Stage, s.Rounds[0].HasTexts = health.Stuck, true }},
+		{"may be the only way out", 1, func(s *health.Status) { s.Rounds[0].Stage, s.Rounds[0].HasTexts = health.Stuck, true }},
 		{"It has 2 of the 5 votes", 2, func(s *health.Status) { s.Rounds[0].Stage, s.Rounds[0].VoidVotes = health.Stuck, []int{1, 4} }},
 		{"agree on nothing", 1, func(s *health.Status) { s.Rounds[0].Stage, s.State = health.Stuck, health.LogStalled }},
 		{"Server 2 (Group) cannot be reached", 1, func(s *health.Status) { cut(s, 1) }},

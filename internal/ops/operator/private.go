@@ -79,6 +79,8 @@ func (p PrivatePort) Status(ctx context.Context) (*health.Status, error) {
 	return p.statusAt(ctx, "/status")
 }
 
+var errOtherHome = errors.New("runs from another folder")
+
 // StatusOf fetches the status of the server that runs from home. It fails if one from another folder has the port.
 func StatusOf(ctx context.Context, home string) (*health.Status, error) {
 	p, err := PrivatePortOf(home)
@@ -96,7 +98,7 @@ func StatusOf(ctx context.Context, home string) (*health.Status, error) {
 		runsFrom = status.Home
 	}
 	if runsFrom != "" && runsFrom != id {
-		return nil, fmt.Errorf("the server on %s runs from another folder than %s: stop it and start this one, or see its status with --address", p, home)
+		return nil, fmt.Errorf("the server on %s %w than %s: stop it and start this one, or see its status with --address", p, errOtherHome, home)
 	}
 	return status, err
 }

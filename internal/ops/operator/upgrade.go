@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/upgrade"
 )
 
@@ -40,6 +41,9 @@ func VoteToUpgrade(ctx context.Context, home string) (string, error) {
 	if err := cmp.Or(v.checkEra(), fed.Allows(change)); err != nil {
 		return "", err
 	}
+	if err := checkReplaceable(v.config.Path(homedir.FederationFile)); err != nil {
+		return "", err
+	}
 	if err := upgrade.Fence(data); err != nil {
 		return "", fmt.Errorf("cannot write to the data folder (%w): run this as the server's user, and check the disk", err)
 	}
@@ -51,4 +55,18 @@ func VoteToUpgrade(ctx context.Context, home string) (string, error) {
 	return fmt.Sprintf("%s\nOnce %d have voted, the old program publishes two more rounds, and exits with an error that says \"is a directory\". "+
 		"Start this program then, unless a service manager does.\n"+
 		"If you move, restore or rebuild this server before then, run this again at once, or the old program will not exit.", sentence, federation.Quorum), nil
+}
+
+// checkReplaceable replaces the federation's file by itself, as the old program will have to. That program
+// erases its log before it meets the fence, so this file will be its only copy of the succession.
+func checkReplaceable(path string) error {
+	file, _, err := durable.Read(path)
+	if err == nil {
+		err = durable.WritePublicFile(path, file)
+	}
+	if err != nil {
+		return fmt.Errorf("no vote was cast, since the upgrade would lose the members unless the server can replace %s (%w): "+
+			"make it an ordinary file in a folder that the server may write, and not a mount of its own", path, err)
+	}
+	return nil
 }

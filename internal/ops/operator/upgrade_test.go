@@ -25,6 +25,7 @@ func TestTheFenceIsUpBeforeTheVoteAndOnlyWithIt(t *testing.T) {
 		"cannot vote":                func(s *health.Status) { s.State = health.CatchingUp },
 		"older than commit cd2b45a":  func(s *health.Status) { s.LedgerTime = time.Time{} },
 		"in another era":             func(s *health.Status) { s.EraFingerprint = "" },
+		"no vote was cast":           func(*health.Status) {},
 		"another change has carried": func(s *health.Status) { s.Changes = []health.ChangeStatus{{FirstRound: 9}} },
 	} {
 		home := t.TempDir()
@@ -46,6 +47,9 @@ func TestTheFenceIsUpBeforeTheVoteAndOnlyWithIt(t *testing.T) {
 		must.Get(0, homedir.SaveFederation(filepath.Join(home, homedir.FederationFile), fed.Federation))
 		must.Get(0, os.MkdirAll(filepath.Join(data, "log"), 0o700))
 		must.Get(0, os.WriteFile(filepath.Join(data, "log", "0000000000000000.log"), must.Get(os.ReadFile("../../upgrade/testdata/segment.bin")), 0o600))
+		if want == "no vote was cast" { // the file cannot be replaced
+			must.Get(0, os.MkdirAll(filepath.Join(home, homedir.FederationFile+".new", "full"), 0o700))
+		}
 
 		said, err := VoteToUpgrade(t.Context(), home)
 		if err != nil {

@@ -23,7 +23,7 @@ func VoteToVoid(ctx context.Context, home string, number uint64) (string, error)
 		return "", fmt.Errorf("round %d is not stuck: `lanternwall status` names the rounds that are", number)
 	} else if !done && round.HasTexts {
 		return "", fmt.Errorf("this server has opened the posts of round %d, so they are not lost: "+
-			"help the other operators to bring back their servers, and do not void it", number)
+			"help the other operators to bring back their servers; if that cannot be done, see \"A round is stuck\" in the operators' guide", number)
 	}
 	return v.cast(ctx, ledger.VoidVote{Round: number}, progress)
 }
@@ -61,8 +61,9 @@ func (r *Report) assessStuck() {
 			continue
 		}
 		if round.HasTexts {
-			r.advise("Round %d is stuck, and no later round can come out. This server has opened its posts, so do not void it. "+
-				"Tell the other operators, and bring back every missing server.", round.Number)
+			r.advise("Round %d is stuck, and no later round can come out. This server has opened its posts, so do not void it yet. "+
+				"Tell the other operators, and bring back every missing server. "+
+				"If a key or a seed is lost for good, a void may be the only way out: read \"A round is stuck\" in the operators' guide.", round.Number)
 			continue
 		}
 		r.advise("Round %d is stuck: five servers have not opened its posts, and no later round can come out. "+

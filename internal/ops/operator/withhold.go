@@ -115,14 +115,25 @@ func Withhold(ctx context.Context, home string, place archive.Place, reason stri
 		return "", fmt.Errorf("cannot erase the unsigned copy of round %d: %w", place.Round, err)
 	}
 	list.Set(place, reason)
-	if err := withhold.Save(h.listPath(), list); err != nil {
+	if err := withhold.SaveBeside(h.archivePath(), h.listPath(), list); err != nil {
 		return "", err
 	}
 	if err := h.erase(ctx, place, reason); err != nil {
 		return "", err
 	}
+	if err := h.checkNoCopy(ctx); err != nil {
+		return "", err
+	}
 	return fmt.Sprintf("Post %d of round %d is erased here, and readers see this reason: %s\n%s Others' copies are not affected.",
 		place.Post, place.Round, sanitize.Text(reason), h.safety(ctx)), nil
+}
+
+// checkNoCopy fails if the home's server runs from another folder. A copy's texts must be erased too, so it comes last.
+func (h archiveHome) checkNoCopy(ctx context.Context) error {
+	if _, err := StatusOf(ctx, h.home); errors.Is(err, errOtherHome) {
+		return fmt.Errorf("only %s has been changed, and NOT the running server, which has another folder: run this again with that as --home", h.home)
+	}
+	return nil
 }
 
 // safety says whether the list would outlast a restore. It first gives a running server time to log it.
@@ -229,8 +240,11 @@ func Restore(home string, place archive.Place) (string, error) {
 			place.Post, place.Round, h.listPath())
 	}
 	list.Set(place, "")
+	if err := withhold.SaveBeside(h.archivePath(), h.listPath(), list); err != nil {
+		return "", err
+	}
 	return fmt.Sprintf("Post %d of round %d is off the list. Its text comes back as soon as a server that has it answers.",
-		place.Post, place.Round), withhold.Save(h.listPath(), list)
+		place.Post, place.Round), h.checkNoCopy(context.Background())
 }
 
 // assessTexts keeps "All is well" from a server that wants a text which no peer offers, since its

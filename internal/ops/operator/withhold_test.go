@@ -1,15 +1,19 @@
 package operator
 
 import (
+	"encoding/json"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/ops/mirror"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
@@ -57,10 +61,9 @@ func TestANewcomerWithholdsWhileItsMirrorIsStopped(t *testing.T) {
 
 // cd2b45a lifts a withholding by deleting its entry, and its list has no version.
 func TestAnUndoByTheOldProgramOutlastsTheUpgrade(t *testing.T) {
-	knownbug.Mark(t, "old-undo")
 	h, place := stoppedMirror(t), archive.Place{Post: 1}
 	must.Get(Withhold(t.Context(), h.home, place, "why"))
-	must.Get(0, os.Remove(filepath.Join(h.archivePath(), "notices.toml")))
+	must.Get(0, os.RemoveAll(filepath.Join(h.archivePath(), "notices.toml")))
 	must.Get(0, os.WriteFile(h.listPath(), []byte("withheld = []\n"), 0o600))
 	if must.Get(0, h.applyList()); h.erased(place, "why") {
 		t.Error("the post is withheld again")
@@ -69,10 +72,42 @@ func TestAnUndoByTheOldProgramOutlastsTheUpgrade(t *testing.T) {
 
 // No program of today has run in this folder, and cd2b45a refuses a list with a version.
 func TestWithholdLeavesAnOldMirrorAListThatItCanRead(t *testing.T) {
-	knownbug.Mark(t, "old-mirror-list")
 	h := stoppedMirror(t)
-	Withhold(t.Context(), h.home, archive.Place{Post: 1}, "why") // it may refuse
-	if list, _ := os.ReadFile(h.listPath()); strings.Contains(string(list), "version") {
-		t.Error("the list has a version")
+	must.Get(Withhold(t.Context(), h.home, archive.Place{Post: 1}, "why"))
+	must.Get(Withhold(t.Context(), h.home, archive.Place{Post: 2}, "why"))
+	must.Get(Restore(h.home, archive.Place{Post: 1}))
+	list := string(must.Get(os.ReadFile(h.listPath())))
+	if strings.Contains(list, "version") || strings.Contains(list, "serial") || strings.Contains(list, "lifted") || strings.Count(list, "post =") != 1 {
+		t.Errorf("the list is\n%s", list)
+	}
+}
+
+// Once a mirror of today has run in the folder, such a list is a restored one, and lifts nothing.
+func TestAnOldListLiftsNothingInAFolderThatWasAdopted(t *testing.T) {
+	h, place := stoppedMirror(t), archive.Place{Post: 1}
+	must.Get(Withhold(t.Context(), h.home, place, "why"))
+	must.Get(mirror.Open(h.home, must.Get(federation.Load(filepath.Join(h.home, homedir.FederationFile))))).Close()
+	must.Get(0, os.WriteFile(h.listPath(), []byte("withheld = []\n"), 0o600))
+	if must.Get(0, h.applyList()); !h.erased(place, "why") {
+		t.Error("the post is no longer withheld")
+	}
+}
+
+func TestWithholdInACopyOfAHomeReportsNoSuccess(t *testing.T) {
+	home, place := t.TempDir(), archive.Place{Post: 1}
+	must.Get(0, os.Rename(stoppedMirror(t).home, filepath.Join(home, homedir.DataDir)))
+	port := portOf(t, func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(health.Status{Version: 1, Home: "another"})
+	})
+	listen := homedir.Listen{Clients: ":1", Peers: ":2", Web: ":3", Private: string(port)}
+	must.Get(0, homedir.WriteHome(home, federation.NewServerKey(), homedir.Settings{Listen: listen}))
+	if said, err := Withhold(t.Context(), home, place, "why"); err == nil || !strings.Contains(err.Error(), "NOT the running server") {
+		t.Errorf("it says %q, and %v", said, err)
+	}
+	if !(archiveHome{home, filepath.Join(home, homedir.DataDir)}).erased(place, "why") {
+		t.Error("the copy still has the text")
+	}
+	if said, err := Restore(home, place); err == nil {
+		t.Errorf("the undo says %q", said)
 	}
 }

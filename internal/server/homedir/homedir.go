@@ -35,6 +35,10 @@ const (
 // the secrets there belong to. The founding era has none.
 const EraFile = "era.toml"
 
+// NextEraFile, in the data folder, keeps a succession that [FederationFile] could not take. It is on disk
+// before the last era's log is erased, and [EraFile] only after that.
+const NextEraFile = "next-era.toml"
+
 // Contents are the parsed files of a home folder.
 type Contents struct {
 	Home       string // the folder's path
@@ -76,9 +80,11 @@ func (c Contents) Path(name string) string { return filepath.Join(c.Home, name) 
 // file may be from a backup, or may have been impossible to write. A damaged [EraFile] is passed over.
 func (c Contents) NewestFederation() (*federation.Federation, error) {
 	known := federation.NewDirectory(c.Federation)
-	if saved, err := federation.Load(filepath.Join(c.Home, DataDir, EraFile)); err == nil {
-		if err := known.Merge(saved); err != nil && saved.ID() == c.Federation.ID() {
-			return nil, err
+	for _, name := range []string{EraFile, NextEraFile} {
+		if saved, err := federation.Load(filepath.Join(c.Home, DataDir, name)); err == nil {
+			if err := known.Merge(saved); err != nil && saved.ID() == c.Federation.ID() {
+				return nil, err
+			}
 		}
 	}
 	return known.Federation(), nil
