@@ -260,7 +260,7 @@ func (s *session) sendOutbox() (err error) {
 		switch m := letters[0].message; {
 		case m == nil:
 			if untold := letters[0].untold; untold != nil {
-				err = s.noteStatus(untold)
+				s.noteStatus(untold) // a first Status fails only once the session has ended
 			}
 			select {
 			case s.turn <- letters[0].limit:

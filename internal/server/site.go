@@ -29,12 +29,18 @@ func changePatience(fed *federation.Federation) time.Duration {
 	return min(max(fed.Pace()/2, 8*time.Second), front.ChangePatience)
 }
 
+// An eraState is a [stateChecker].
+type eraState interface {
+	confirm(context.Context) error
+	finalRounds() (final uint64, lastOfEra bool)
+}
+
 // An eraSite is what one era gives the site.
 type eraSite struct {
 	directory *federation.Directory
 	archive   servedArchive
 	replica   *replica.Replica
-	state     *stateChecker
+	state     eraState
 	meter     func(net.Conn) net.Conn
 	patience  time.Duration
 

@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server/health"
@@ -71,5 +73,10 @@ func TestAMovedServerSaysThatItsPeersRunAnotherVersion(t *testing.T) {
 		defer g.startOtherVersion(n, "lanternwall/1 era 1").Close()
 	}
 	g.start(1)
-	g.waitUntil("it names the cause", func() bool { return bytes.Contains(g.getPrivate(1, "/status"), []byte("another version")) })
+	g.waitUntil("it has met all three", func() bool { return strings.Count(g.logs[1].String(), "a peer runs another version") >= 3 })
+	for asked := 0; !bytes.Contains(g.getPrivate(1, "/status"), []byte("another version")); asked++ {
+		if time.Sleep(100 * time.Millisecond); asked > 100 { // a dial that times out hides the cause until the next
+			t.Fatalf("it says: %s", g.getPrivate(1, "/status"))
+		}
+	}
 }

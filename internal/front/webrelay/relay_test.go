@@ -35,3 +35,27 @@ func TestAFrontWithoutItsServerAnswersAsTheSiteWould(t *testing.T) {
 		t.Errorf("%d, %v: %s", w.Code, w.Header(), w.Body)
 	}
 }
+
+func TestAFrontRepeatsACallOnlyWhileItsServerChangesEra(t *testing.T) {
+	for _, test := range []struct {
+		changing      bool
+		calls, status int
+	}{{true, 3, http.StatusOK}, {false, 1, http.StatusServiceUnavailable}} {
+		var calls atomic.Int32
+		hub := NewHub(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if calls.Add(1) != 3 {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}), nil)
+		r := NewRelay(func(context.Context, wire.Protocol) (net.Conn, error) {
+			near, far := socketPair()
+			go hub.ServeCalls(t.Context(), far)
+			return near, nil
+		})
+		r.Changing = func() bool { return test.changing && calls.Load() < 5 }
+		w := httptest.NewRecorder()
+		if r.Site.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/", nil)); w.Code != test.status || int(calls.Load()) != test.calls {
+			t.Errorf("%+v: status %d after %d calls", test, w.Code, calls.Load())
+		}
+	}
+}
