@@ -45,11 +45,12 @@ func TestAQuestionWaitsOnlyForAChangeOfEraAndNotForLong(t *testing.T) {
 		want("an era that never ends", false, patience)
 		want("and again", false, 0)
 		s.leave()
-		want("no next era", false, front.ChangePatience)
 		calls := 0
 		if s.inEra(t.Context(), func(*eraSite) bool { calls++; return calls < 5 }); calls != 1 {
-			t.Errorf("an era that has ended was asked %d times", calls)
+			t.Fatalf("an era that has ended was asked %d times", calls)
 		}
+		s.leave()
+		want("no next era", false, front.ChangePatience)
 
 		enter(new(fakeEra), true)
 		want("an era that never serves", false, patience)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/roundtest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -15,7 +16,7 @@ func TestAMembersFirstStatusWaitsForANewEra(t *testing.T) {
 	for _, stallLasts := range []time.Duration{3 * time.Second, time.Hour} {
 		eachFront(t, func(t *testing.T, p *testPort, f *testFront) {
 			p.enrol(1)
-			p.noteHeldUp = func(...uint32) { t.Error("the wait counts as being held up") }
+			p.noteHeldUp = func(...round.HeldUp) { t.Error("the wait counts as being held up") }
 			notifier, began := p.config.Notifier, time.Now()
 			notifier.SetStalled(true)
 			defer notifier.Settle(patience)()
