@@ -377,7 +377,6 @@ P26, P28, P66 and P117 broke, by bugs 866 to 868 and 885. P30 broke by `era-gap`
 
 The testers of that commit, and of the fixes after it, left these leads. Unless it says so, each is from reading.
 
-- A server that is given a later `federation.toml` by hand [compares no ledgers](bugs/bug-1080-upgrade-erased-a-log.md).
 - Statuses to an expired member clear a round, but carry no new keys. See [bug 1222](bugs/bug-1222-false-first-number.md).
 - Seen once each: five emptied disks stayed `repairing` through the next long round.
 - Shown in a unit test: a newcomer's wait that began in long rounds keeps its count when rounds become short. Five rounds of ten minutes became five of 30 s. The folder does not keep the period for which it was drawn. See [bug 1220](bugs/bug-1220-wait-of-another-period.md).

@@ -31,6 +31,7 @@ func TestALedgerThatHasLostSomethingIsOfAnotherHistory(t *testing.T) {
 		"an admission is undone": {func(l *Ledger) { l.latest.edit(0).Round-- }, false},
 		"another header":         {func(l *Ledger) { l.latest.edit(0).Header[0]++ }, false},
 		"another newsroom":       {func(l *Ledger) { l.newsrooms[0].Key = clientKey(1) }, false},
+		"a newsroom is gone":     {func(l *Ledger) { l.newsrooms = l.newsrooms[:0] }, false},
 		"a motion is undone":     {func(l *Ledger) { l.newsrooms[0].Version-- }, false},
 		"an invitation is back":  {func(l *Ledger) { l.newsrooms[0].Cancelled = Serials{{10, 14}, {16, 20}} }, false},
 	} {

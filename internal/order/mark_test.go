@@ -129,3 +129,9 @@ func TestWhenAMarkSaysThatALogIsEntered(t *testing.T) {
 		}
 	}
 }
+
+func TestNoLogIsReplayedWithoutItsKeys(t *testing.T) {
+	if Replay(Config{Dir: t.TempDir()}, nil) == nil {
+		t.Error("it is")
+	}
+}

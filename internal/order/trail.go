@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/cometbft/cometbft/types"
@@ -201,4 +202,24 @@ func Erase(dir string) error {
 		return err
 	}
 	return durable.Remove(dir)
+}
+
+// SetAsideIn lists the folders that [SetAside] and [Erase] have left in parent.
+func SetAsideIn(parent string) (dirs []string, err error) {
+	files, _, err := durable.List(parent)
+	for _, f := range files {
+		if f.IsDir() && strings.HasPrefix(f.Name(), asideDir+"-") {
+			dirs = append(dirs, filepath.Join(parent, f.Name()))
+		}
+	}
+	return dirs, err
+}
+
+// Replay gives an App all that the folder of a log holds, and takes no part in that log.
+func Replay(cfg Config, app App) error {
+	l, err := New(cfg, app)
+	if err != nil {
+		return err
+	}
+	return l.chain.load()
 }

@@ -25,8 +25,9 @@ import (
 // Five machines go back to old copies, get a wrong word, and change the federation. Then server 7 returns with the true history.
 func TestASecondHistoryIsNoticedAcrossAnEra(t *testing.T) {
 	slowtest.Mark(t)
-	for name, c := range map[string]struct{ member, unseated bool }{
+	for name, c := range map[string]struct{ member, unseated, byHand bool }{
 		"a round is lost": {}, "only a member is lost": {member: true}, "the server is replaced": {unseated: true},
+		"a member is lost, and the file is copied in": {member: true, byHand: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g, five := startCluster(t, federation.DefaultTables), allServers[:5]
@@ -71,13 +72,68 @@ func TestASecondHistoryIsNoticedAcrossAnEra(t *testing.T) {
 			}
 
 			before := g.historyAndSecrets(7)
+			if c.byHand {
+				g.copyFederationFile(1, 7)
+			}
 			g.start(7)
-			g.waitUntil("server 7 stops", func() bool { return !homedir.Missing(filepath.Join(g.Home(7), homedir.ForkedFile)) })
+			g.waitUntil("server 7 stops", func() bool {
+				if s := g.status(7); s.Era == 1 && s.State.TakesPart() {
+					t.Fatal("server 7 has joined the second history")
+				}
+				return !homedir.Missing(filepath.Join(g.Home(7), homedir.ForkedFile))
+			})
 			g.stop(7)
-			if !slices.Equal(g.historyAndSecrets(7), before) {
+			if c.byHand { // which has erased the secrets of its era
+				if logs := must.Get(filepath.Glob(filepath.Join(g.dataDir(7), "aside-1", "*.log"))); len(logs) == 0 {
+					t.Error("the true history is gone")
+				}
+			} else if !slices.Equal(g.historyAndSecrets(7), before) {
 				t.Error("the files of server 7 have changed")
 			}
 		})
+	}
+}
+
+func (g *testCluster) copyFederationFile(from, to int) {
+	file := must.Get(os.ReadFile(filepath.Join(g.Home(from), homedir.FederationFile)))
+	must.Get(0, os.WriteFile(filepath.Join(g.Home(to), homedir.FederationFile), file, 0o600))
+}
+
+// Server 7 is away for two changes of era, and is given the later file each time. There is one history.
+func TestALogThatWasSetAsideProvesNoSecondHistoryWhereThereIsNone(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	g := createCluster(t, federation.DefaultTables)
+	g.adjust = func(_ context.Context, _ int, config server.Config) server.Config {
+		config.WrapSubmit = func(submit func([]byte)) func([]byte) { return submit } // rounds run by the clock
+		return config
+	}
+	g.start(allServers...)
+	takesPart := func(n, era int) {
+		g.waitUntil("a server takes part", func() bool {
+			if !homedir.Missing(filepath.Join(g.Home(n), homedir.ForkedFile)) {
+				t.Fatal("it has stopped for a second history")
+			}
+			s := g.status(n)
+			return s.Era == era && s.State.TakesPart()
+		})
+	}
+	takesPart(7, 0)
+	for era := 1; era <= 2; era++ {
+		g.waitPublished(g.status(7).NextRound, 7)
+		g.stop(7)
+		for _, n := range allServers[:5] {
+			g.waitUntil("a vote is cast", func() bool {
+				_, err := operator.VoteForChange(t.Context(), g.Home(n), operator.ChangeRequest{MinCrowd: 1 + era})
+				return err == nil
+			})
+		}
+		for _, n := range allServers[:6] {
+			takesPart(n, era)
+		}
+		g.copyFederationFile(1, 7)
+		g.start(7)
+		takesPart(7, era)
 	}
 }
 

@@ -408,3 +408,5 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1244](bug-1244-mirror-patience.md) | A mirror gave up on its list, and was slow to ask for a text |
 | [1245](bug-1245-withhold-in-a-copy.md) | `withhold` in a copy of a home reported success |
 | [1246](bug-1246-misleading-advice.md) | `status` misled during a wait, and in a stuck round |
+| [1208](bug-1208-file-copied-in.md) | A server that was given a later federation file compared no ledgers |
+| [1209](bug-1209-wait-after-restart.md) | Servers wait for their operators after a plain restart (open) |

@@ -8,7 +8,7 @@ A model that wrote none of the code found it by reading. A test then showed it.
 
 **Cost.** A server that was away during the upgrade keeps `data/aside-1`.
 
-**What is left.** Such a server compares heads, but not ledgers. Nor does one that is given a later `federation.toml` by hand.
+**What is left.** Such a server compares heads, but not ledgers. Nor did one that is given a later `federation.toml` by hand, until [bug 1208](bug-1208-file-copied-in.md).
 To run the earlier era first was rejected, by reading: with a restored `data`, the old log would overwrite the later era's mark in `progress`.
 
 **Test.** `TestAnUpgradeErasesOnlyALogThatALaterEraIsKnownToFollow`.

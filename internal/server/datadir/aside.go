@@ -33,11 +33,16 @@ func leaveLogOf(path string, fed *federation.Federation, era int) error {
 	return order.SetAside(filepath.Join(path, LogDir))
 }
 
-// eraOfLog is [order.Identify], for fed's eras and the data folder at path.
+// eraOfLog is [EraOfLogIn] for the log of the data folder at path.
 func eraOfLog(path string, fed *federation.Federation) (int, error) {
+	return EraOfLogIn(filepath.Join(path, LogDir), fed)
+}
+
+// EraOfLogIn is [order.Identify], for fed's eras.
+func EraOfLogIn(dir string, fed *federation.Federation) (int, error) {
 	var ids [][32]byte
 	for _, era := range fed.Eras() {
 		ids = append(ids, era.EraID())
 	}
-	return order.Identify(filepath.Join(path, LogDir), ids)
+	return order.Identify(dir, ids)
 }

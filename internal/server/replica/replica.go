@@ -18,7 +18,7 @@ import (
 // A Replica is the ledger as the log's application. Only the log writes to it.
 type Replica struct {
 	fed     *federation.Federation
-	rounds  *round.Manager // is told of each change
+	rounds  *round.Manager // if set, is told of each change
 	changed wait.Signal    // is broadcast after every block
 
 	// trustedFrom is the round from which the signatures that a server passes on are checked before they are in a block.
@@ -96,7 +96,9 @@ func (r *Replica) Apply(block order.Block) {
 	r.mu.Lock()
 	r.ledger.Apply(block.Time, statements)
 	r.mu.Unlock()
-	r.rounds.BlockApplied(statements)
+	if r.rounds != nil {
+		r.rounds.BlockApplied(statements)
+	}
 	r.changed.Broadcast()
 }
 
@@ -135,7 +137,9 @@ func (r *Replica) Restore(snapshot []byte) error {
 	r.mu.Lock()
 	r.ledger = restored
 	r.mu.Unlock()
-	r.rounds.Restored()
+	if r.rounds != nil {
+		r.rounds.Restored()
+	}
 	r.changed.Broadcast()
 	return nil
 }
