@@ -220,3 +220,5 @@ The author of [that change](bugs/bug-1030-feigned-queue.md) wrote this list. Nob
 | Tests of the page that wait for "Published", and those that make it fail | They press Update, and read the posts from `mine` |
 `TestTheSiteAnswersThroughAChangeOfEra` held the server between two eras until it had its reply, which only the next era can give. It now sends the request there, and reads the reply afterwards. It asks a front too.
 `TestAnUndoByTheOldProgramOutlastsTheUpgrade` no longer insists that the command has written `notices.toml`. `TestWithholdLeavesAnOldMirrorAListThatItCanRead` no longer lets it refuse.
+
+`TestTextsAreOverwrittenAfterACrashAndAtTheEndOfAnEra` had a retiring server overwrite a record that its archive lacked, which was [bug 1210](bugs/bug-1210-retired-erased-a-record.md). Its archive now has that round. What it asserts is the same.

@@ -410,3 +410,4 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1246](bug-1246-misleading-advice.md) | `status` misled during a wait, and in a stuck round |
 | [1208](bug-1208-file-copied-in.md) | A server that was given a later federation file compared no ledgers |
 | [1209](bug-1209-wait-after-restart.md) | Servers wait for their operators after a plain restart (open) |
+| [1210](bug-1210-retired-erased-a-record.md) | A server that retired overwrote the last copy of a text |

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/server/datadir"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
@@ -288,7 +289,7 @@ func (m *Mirror) store(fed *federation.Federation, round *record.Round) error {
 			return err
 		}
 	}
-	return m.archive.Append(round)
+	return datadir.AppendWithRecord(filepath.Dir(m.archive.Dir()), m.archive, round) // the folder may be a server's
 }
 
 // saveFederation keeps the eras and the moves that the mirror has learned. After a restart, the

@@ -199,7 +199,7 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 		}
 	}
 	if err == nil && earlier {
-		err = eraseEras(d.path, fed, fed.Era(), 0) // [RoundFiles.Erase] takes each record once the archive has it
+		err = eraseEras(d.path, fed, fed.Era()) // [RoundFiles.Erase] takes each record once the archive has it
 	}
 	if err == nil && earlier {
 		err = durable.MkdirAll(d.Path(LogDir)) // or the log would seem to have been lost
@@ -215,16 +215,16 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 }
 
 // EraseAllEras destroys the sealing keys, roots, log and era snapshots in the data folder at path.
-// It keeps the ledgers that may be of another history: see [leaveLog].
+// It keeps the ledgers that may be of another history: see [leaveLog]. So it does the records that the archive lacks.
 func EraseAllEras(path string, fed *federation.Federation) error {
-	if err := eraseEras(path, fed, federation.MaxEras+1, math.MaxUint64); err != nil {
+	if err := eraseEras(path, fed, federation.MaxEras+1); err != nil {
 		return err
 	}
-	return durable.Remove(filepath.Join(path, roundsDir))
+	return eraseArchivedRecords(path)
 }
 
-// eraseEras is [EraseAllEras], but spares the snapshots from era on, and the unsigned record of a round that is not before next.
-func eraseEras(path string, fed *federation.Federation, era int, next uint64) error {
+// eraseEras is [EraseAllEras], but spares the snapshots from era on, and every unsigned record.
+func eraseEras(path string, fed *federation.Federation, era int) error {
 	keys, err := keyring.Open(filepath.Join(path, KeysDir), era)
 	if err != nil {
 		return err
@@ -232,7 +232,7 @@ func eraseEras(path string, fed *federation.Federation, era int, next uint64) er
 	err = errors.Join(
 		keys.Erase(math.MaxUint64, nil),
 		eraseRoots(path),
-		eraseRounds(path, math.MaxUint64, next),
+		eraseRounds(path, math.MaxUint64, 0),
 		leaveLog(path, fed),
 	)
 	for earlier := range era {

@@ -9,9 +9,11 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/record/recordtest"
 )
 
 // tempDir returns an empty data folder, which is locked.
@@ -81,7 +83,15 @@ func TestTextsAreOverwrittenAfterACrashAndAtTheEndOfAnEra(t *testing.T) {
 	const text = "an unlawful text"
 	for file, act := range map[string]func(*RoundFiles) error{
 		round.RecordFile + ".new": func(f *RoundFiles) error { return f.Write(t.Context(), 5, round.RecordFile, nil) },
-		round.RecordFile:          func(f *RoundFiles) error { return EraseAllEras(f.dir.path, anyFederation) },
+		round.RecordFile: func(f *RoundFiles) error {
+			log := recordtest.New(federationtest.New(federationtest.Options{}))
+			a := must.Get(archive.Open(f.dir.Path(ArchiveDir), log.Federation.Federation))
+			defer a.Close()
+			for range 6 {
+				must.Get(0, a.Append(log.Publish()))
+			}
+			return EraseAllEras(f.dir.path, anyFederation)
+		},
 	} {
 		files := tempDir(t).RoundFiles(nil)
 		must.Get(0, files.Write(t.Context(), 5, file, []byte(text)))

@@ -1,0 +1,43 @@
+package datadir
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/record/recordtest"
+)
+
+// The server died between opening a round and publishing it. The others withhold its post, and give the seat away.
+func TestRetiringKeepsARecordUntilTheArchiveHasItsTexts(t *testing.T) {
+	log, files := recordtest.New(federationtest.New(federationtest.Options{})), tempDir(t).RoundFiles(nil)
+	path, fed, whole := files.dir.path, log.Federation.Federation, log.Publish("the only copy")
+	without, saved := log.Without(whole, "an order", 1), files.path(0, recordFile)
+	must.Get(0, errors.Join(files.Write(t.Context(), 0, recordFile, whole.Record.Marshal()), files.Write(t.Context(), 0, "held", []byte("seeds"))))
+	must.Get(0, EraseAllEras(path, fed))
+	if homedir.Missing(saved) || !HasRecords(path) || !homedir.Missing(files.path(0, "held")) {
+		t.Fatal("it has erased the record, or kept a secret")
+	}
+
+	a := must.Get(archive.Open(files.dir.Path(ArchiveDir), fed))
+	defer a.Close()
+	must.Get(0, errors.Join(os.Rename(saved, saved+".away"), os.Mkdir(saved, 0o700)))
+	if AppendWithRecord(path, a, without) == nil || a.NextRound() > 0 {
+		t.Fatal("it does without a record that it cannot read")
+	}
+	must.Get(0, errors.Join(os.Remove(saved), os.Rename(saved+".away", saved)))
+	if AppendWithRecord(path, a, log.Sign(whole.Record, 1, 2)) == nil || homedir.Missing(saved) {
+		t.Fatal("it gives the record up for a round that it has not stored")
+	}
+	must.Get(0, AppendWithRecord(path, a, without))
+	if len(a.Wanted()) > 0 || a.NextRound() != 1 || !homedir.Missing(saved) {
+		t.Error("the archive lacks the text, or the record is left")
+	}
+	if must.Get(0, EraseAllEras(path, fed)); HasRecords(path) {
+		t.Error("it still speaks of records")
+	}
+}

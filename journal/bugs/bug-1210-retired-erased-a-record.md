@@ -1,0 +1,11 @@
+# A server that retired overwrote the last copy of a text
+
+**Found by** a model that wrote none of the code, on real servers. One died after it had opened a round, and before it had stored it. The others withheld a post of that round, and replaced the server. Started again, it overwrote its record.
+
+**Cause.** A change of era spares unsigned records, but retiring did not, since no retired server publishes. Nothing else could use a record either.
+
+**Fix.** Retiring erases a record only if the archive has its round, and `status` says when one is kept. A mirror in that folder fills the round from the record, and then erases it. The guide keeps records in a move.
+
+**Cost.** Until that mirror runs, a retired disk can hold the texts of a round that was voided.
+
+**Test.** `TestRetiringKeepsARecordUntilTheArchiveHasItsTexts` fails if retiring erases every record.
