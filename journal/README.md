@@ -25,6 +25,7 @@ Start with [the defence](defence.md): most of the rest follows from it.
 | [defence.md](defence.md) | How to find a client who sends noise | Proofs on secret shares, tested a bucket at a time. One culprit in 50,000 costs under 0.1 s of CPU |
 | [whole-tables.md](whole-tables.md) | The first design's pad, decoder, size and arithmetic | Ring-LWE, and a decoder in two steps. It works, at 283 KB a client and round |
 | [rescue.md](rescue.md) | How to keep members from jamming a whole table | Read such a round from its factors |
+| [thinning.md](thinning.md) | Who can still abort rounds or thin the crowd | A list, with what is mended and what is proved |
 | [late-close.md](late-close.md) | Whether an overloaded server can close late | Only in part, and it is not built |
 | [full-links.md](full-links.md) | What to do when whole tables fill the servers' links | Rules that took a round on slow links from 32 s to 1.5 s, and are no cure |
 | [pulled-fragments.md](pulled-fragments.md) | How whole tables travel between servers | Each server pulls its own fragments |

@@ -2,6 +2,7 @@ package round
 
 import (
 	"crypto/ed25519"
+	"runtime"
 	"slices"
 	"time"
 
@@ -154,6 +155,9 @@ func (a *answers) check(found findings, body *batch.Batch, packets []byte, entit
 			continue
 		}
 		header, dealing := body.Header(place), body.Dealing(place)
+		if dealing != nil && body.Dealings() > dealingsPerTurn {
+			runtime.Gosched() // or each step of the log would wait for a whole time slice of every such task
+		}
 		if dealing != nil && !fast.Verify(dealing) {
 			found.forged = true
 			return found

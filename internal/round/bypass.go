@@ -52,7 +52,7 @@ func (s *bypasses) start(ctx context.Context) {
 	r := s.r
 	var overdue [federation.Size][]*batchState
 	for _, b := range r.batches.active {
-		if b.pending != nil && r.Since(b.loggedAt) >= r.Federation.Pace()/8 {
+		if b.pending != nil && r.Since(b.loggedAt) >= max(r.Federation.Pace()/8, minPatience) {
 			overdue[b.Entry-1] = append(overdue[b.Entry-1], b)
 		}
 	}

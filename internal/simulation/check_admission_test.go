@@ -201,6 +201,7 @@ func (w *testCluster) checkRootsSent(from, to int, request *wire.WantRoots, m *w
 			return true
 		}
 		if !check() {
+			w.require(isContributor(sent.Dealing.Client), "repair: server %d serves roots of a dealing that no client made", from)
 			w.awaitingBatches = append(w.awaitingBatches, check)
 		}
 	}

@@ -1,6 +1,6 @@
 # A burst of members at one entry can abort a round
 
-This bug is open.
+[Batches](../batches.md) have since mended this, and its test has no mark. The rest of this file is from before that.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Liars beside absent servers can get two copies admitted in turn
 
-This bug is open, but it no longer repeats a post. It costs one round, which is given up unopened. It needs three faulty servers in two rounds together.
+Since [batches](../batches.md), the ledger refuses a copy, and this test has no mark. The rest of this file is from before that.
 
 ## How it showed
 
