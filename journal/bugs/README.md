@@ -411,3 +411,5 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1208](bug-1208-file-copied-in.md) | A server that was given a later federation file compared no ledgers |
 | [1209](bug-1209-wait-after-restart.md) | Servers wait for their operators after a plain restart (open) |
 | [1210](bug-1210-retired-erased-a-record.md) | A server that retired overwrote the last copy of a text |
+| [1260](bug-1260-dealing-burst.md) | A burst of dealings slowed the log (open) |
+| [1261](bug-1261-slow-close.md) | One liar and one member hold up the close (open) |
