@@ -87,14 +87,26 @@ func (t *tracker) serve(ctx context.Context, l net.Listener, handle Handler, han
 				pending.waited = time.Since(pending.acceptedAt)
 				handle(ctx, conn, endPending)
 			}
-			endPending()
-			cancel()
-			t.release()
+			finish := func() { endPending(); cancel(); t.release() }
+			if pending.kept {
+				handlers.Add(1)
+				context.AfterFunc(ctx, func() { finish(); handlers.Done() })
+			} else {
+				finish()
+			}
 		})
 		if accepted%acceptsPerTurn == 0 {
 			runtime.Gosched()
 		}
 	}
+}
+
+// KeepOpen lets a connection outlast its handler, until it is evicted or drop is called. That saves a goroutine.
+// The handler itself calls it, with its own context.
+func KeepOpen(ctx context.Context) (drop func()) {
+	c := ctx.Value(pendingKey{}).(*pendingConn)
+	c.kept = true
+	return c.cancel
 }
 
 // A pendingConn is a connection that is not yet authenticated. Its subnet is never logged or
@@ -114,6 +126,7 @@ type pendingConn struct {
 	waited     time.Duration // for its handler and its turn
 	turn       time.Duration // how long that took
 	hadTurn    atomic.Bool
+	kept       bool // see [KeepOpen]
 }
 
 // TurnTime returns how much of the port's time a caller's turn used. The context is as for [AwaitTurn].
