@@ -413,3 +413,4 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1210](bug-1210-retired-erased-a-record.md) | A server that retired overwrote the last copy of a text |
 | [1260](bug-1260-dealing-burst.md) | A burst of dealings slowed the log (open) |
 | [1261](bug-1261-slow-close.md) | One liar and one member hold up the close (open) |
+| [1247](bug-1247-web-memory-again.md) | A full web port still takes over 100 MB (open) |
