@@ -66,6 +66,7 @@ func TestAFrontOutlastsItsServersListOfFronts(t *testing.T) {
 	}
 	add()
 	g.start(1)
+	g.waitUntil("server 1 runs", func() bool { return g.status(1).Server == 1 })
 	front := must.Get(remote.Load(file))
 	front.Logger = slog.New(slog.NewTextHandler(&g.logs[1], nil))
 	var running sync.WaitGroup
@@ -77,7 +78,10 @@ func TestAFrontOutlastsItsServersListOfFronts(t *testing.T) {
 	})
 	links := func() int { return strings.Count(g.logs[1].String(), "msg=linked") }
 	g.waitUntil("it has linked", func() bool { return links() > 0 })
+	g.stop(1)
+	g.waitUntil("it has missed its server", func() bool { return strings.Contains(g.logs[1].String(), "cannot link") })
 	must.Get(0, os.Remove(filepath.Join(g.Home(1), homedir.FrontsFile)))
+	g.start(1)
 	g.waitUntil("it says what is wrong", func() bool { return t.Failed() || strings.Contains(g.logs[1].String(), "no longer lists") })
 	before := links()
 	must.Get(0, os.Remove(file))

@@ -52,12 +52,15 @@ func Run(ctx context.Context, c Config) error {
 	ports := &ports{config: c}
 	defer ports.close()
 	unlisted := &rate.Sometimes{Interval: time.Minute}
+	wasAway := false // the server has been down since the last link
 	for pause := minRedial; ; pause = min(2*pause, maxRedial) {
 		conn, secure, err := c.dial(ctx, wire.FrontProtocol)
 		if ports.opened = false; err == nil {
 			err = ports.serve(ctx, conn, secure)
 		}
 		changing := ports.isChanging()
+		failure, _ := errors.AsType[*net.OpError](err)
+		wasAway = hasLinked && !ports.opened && !changing && (wasAway || failure != nil && failure.Op == "dial")
 		if !changing {
 			ports.close()
 		}
@@ -72,7 +75,7 @@ func Run(ctx context.Context, c Config) error {
 		case ports.opened:
 			c.Logger.Warn("the link has broken, so this front takes no clients until it has another", "err", err)
 			pause, hasLinked = minRedial, true
-		case hasLinked && errors.Is(err, wire.ErrUnlisted): // the server may have been restored without its list
+		case wasAway && errors.Is(err, wire.ErrUnlisted): // it may have been restored without its list
 			unlisted.Do(func() {
 				c.Logger.Warn("the server no longer lists this front, which will keep trying", "check",
 					"unless you have removed it, run `lanternwall front add` there, and put the new file in place of "+c.File)
