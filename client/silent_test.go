@@ -144,3 +144,33 @@ func TestACensorThatDeclinesGetsNoSecondFullTurn(t *testing.T) {
 		}
 	})
 }
+
+// Servers vouch only for the last three quarters of 30 s. An outage before that may have used up all the client's first turns.
+// Its two first choices stay stalled, and an earlier outage has left it long back-offs.
+func TestAnOutageBeforeTheTimeThatIsVouchedForCostsNoRound(t *testing.T) {
+	t.Parallel()
+	for _, length := range []time.Duration{45 * time.Second, time.Minute} {
+		for seed := range 4 * seeds() {
+			stalled := firstChoices(t, seed)
+			factored.simulate(t, length, seed, func(w *testFederation) {
+				outage := func() {
+					w.set(serverBehaviour{stalled: true}, stalled...)
+					w.set(serverBehaviour{dead: true}, allBut(stalled)...)
+				}
+				w.run()
+				w.until(3, 0.05)
+				outage()
+				w.until(5, 0.9)
+				w.set(serverBehaviour{}, everyone...)
+				w.until(9, 0.05)
+				outage()
+				w.until(9, 1-23/length.Seconds())
+				w.set(serverBehaviour{}, allBut(stalled)...)
+				w.until(9, 1)
+				if offers, _, admitted := w.traffic(9); !admitted {
+					t.Errorf("%v, seed %d: missed the round, with offers %v", length, seed, offers)
+				}
+			})
+		}
+	}
+}

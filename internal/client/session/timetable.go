@@ -152,11 +152,11 @@ func (c *courier) isRunning(d *delivery, t *turn) bool {
 func (c *courier) next(d *delivery) (fallback *peer) {
 	for _, p := range c.servers.peers {
 		t, transient := d.turns.of(p), p.trouble == ErrUnreachable || p.trouble == errStalled
-		switch {
-		case t.stage != unasked && (t.stage != putOff || !c.clock.due(t.againAt)):
+		switch untried := c.isUntried(d, t); {
+		case !untried && (t.stage != putOff || !c.clock.due(t.againAt)):
 		case p.link != nil && (p.link.hasOffer || p.link.hasStatus() && !c.mayServe(p.link)): // it says when it recovers
 		case p.link == nil && c.servers.holdsEnough(heldLinks):
-		case p.link == nil && !(c.servers.mayDial(p) && (transient && t.stage == unasked || c.clock.due(p.retryAt))):
+		case p.link == nil && !(c.servers.mayDial(p) && (transient && untried || c.clock.due(p.retryAt))):
 		case t.stage == unasked && c.isPromising(p):
 			return p
 		case fallback == nil || t.began.Before(d.turns.of(fallback).began):
@@ -164,6 +164,14 @@ func (c *courier) next(d *delivery) (fallback *peer) {
 		}
 	}
 	return fallback
+}
+
+// isUntried reports whether a server has had no turn that counts. Servers vouch only for the last three quarters of a pace.
+// So a turn that failed before then ceases to count, at about the time at which the client would upload in a round of one pace.
+func (c *courier) isUntried(d *delivery, t *turn) bool {
+	deadline, vouched := c.schedule.deadlineOf(d.round), c.period*3/4
+	return t.stage == unasked || t.stage == putOff && t.began.Before(deadline.Add(-vouched)) &&
+		c.clock.due(deadline.Add(-min(max(d.span-c.length+c.period, c.period/2), vouched)))
 }
 
 func (c *courier) mayServe(l *Link) bool { return c.entry.isUsable(l) || c.entry.isStarting(l) }
@@ -185,7 +193,7 @@ func (c *courier) askTheRest(d *delivery) {
 		if p.link == nil && d.takers() > 0 && c.servers.holdsEnough(heldLinks) {
 			continue
 		}
-		if d.turns.of(p).stage == unasked && !c.servers.isBusy(p) && (p.link == nil || !p.link.hasOffer) {
+		if c.isUntried(d, d.turns.of(p)) && !c.servers.isBusy(p) && (p.link == nil || !p.link.hasOffer) {
 			c.begin(d, p)
 		}
 	}
