@@ -52,7 +52,12 @@ func (r *Reader) refreshAddresses(ctx context.Context, failed int) {
 	}
 	r.lastRefresh, r.newFailure = time.Now(), false
 	for source := range r.sources {
-		go r.learnFrom(ctx, r.url(source))
+		if r.refreshing[source].CompareAndSwap(false, true) { // a liar can make one last for ever
+			go func() {
+				defer r.refreshing[source].Store(false)
+				r.learnFrom(ctx, r.url(source))
+			}()
+		}
 	}
 }
 

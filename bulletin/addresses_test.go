@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 )
 
@@ -173,6 +175,34 @@ func TestAReaderOutlastsMoreThanSevenMirrorsThatFail(t *testing.T) {
 		defer cancel()
 		if _, err := r.Wait(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
 			t.Error(err)
+		}
+	})
+}
+
+// Two liars fail every round, and send their federation files a byte a minute.
+func TestDrippedFilesDoNotPileUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTestServers(t, 3)
+		var dripping atomic.Int32
+		liar := func(w *testServers, r *http.Request) (*http.Response, error) {
+			if r.URL.Path != "/federation.toml" {
+				return down(w, r)
+			}
+			body, drip := io.Pipe()
+			go func() {
+				dripping.Add(1)
+				defer dripping.Add(-1)
+				defer drip.Close()
+				for wait.Sleep(r.Context(), time.Minute) {
+					drip.Write([]byte("#"))
+				}
+			}()
+			return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
+		}
+		w.bad = map[int]behaviour{6: liar, 7: liar}
+		go w.reader().Wait(t.Context(), 3)
+		if time.Sleep(time.Hour); dripping.Load() != 2 {
+			t.Errorf("%d files are being fetched", dripping.Load())
 		}
 	})
 }

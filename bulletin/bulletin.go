@@ -76,6 +76,8 @@ type Reader struct {
 	forked    atomic.Bool  // a source has served a federation file that contradicts ours
 	pauses    sync.Map     // a pause, by base URL
 
+	refreshing [federation.Size]atomic.Bool // each server's file is being fetched in the background
+
 	mu           sync.Mutex
 	lastRefresh  time.Time
 	newFailure   bool                       // since then, a server that was answering has failed

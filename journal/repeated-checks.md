@@ -400,3 +400,11 @@ It left these leads.
 
 - From reading: after three servers are rebuilt at once, a visitor may seal its only header to their lost keys. See [bug 1222](bugs/bug-1222-false-first-number.md).
 - From reading: a desk whose requests take over 4 s may never call itself current. One that lacks a text may export with no notice.
+
+## At 6a51bb91
+
+- Seen once: a client was left out beside one liar and a wiped server. The drill's liar still signed with a former colluder's key, and named every third client in that server's empty rosters. The client's number was a multiple of three, so that run had three faulty servers. That is from reading.
+- From reading: a door's clock that jumps a day forward and returns gives that day a second limit.
+- From reading: a liar that keeps announcing new URLs may grow a reader's log, and its map of reported errors.
+- From reading: in long rounds, one failed write can show a post that never left as too late to cancel. A visit's end may cut short a search for withheld texts.
+- From reading: the desk shows no notice when its index lacks texts. A saved search of about 450 Chinese characters may get status 431.

@@ -414,3 +414,6 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1260](bug-1260-dealing-burst.md) | A burst of dealings slowed the log (open) |
 | [1261](bug-1261-slow-close.md) | One liar and one member hold up the close (open) |
 | [1247](bug-1247-web-memory-again.md) | A full web port still takes over 100 MB (open) |
+| [1282](bug-1282-early-outage.md) | An outage early in a round of 31 to 60 s left clients out |
+| [1283](bug-1283-dripped-files.md) | Dripped federation files piled up in a mirror |
+| [1284](bug-1284-named-servers-that-move.md) | The guide said that a reader of named servers follows their moves |
