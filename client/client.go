@@ -255,7 +255,7 @@ func (c *Client) runSession(ctx context.Context, resume uint64, newEra bool) uin
 		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: resume, NewEra: newEra, Reads: c.id.Reads,
 		LostOutbox: c.lostOutbox && !newEra, BegunAnew: c.state.BegunAnew && !c.lostOutbox,
 		Lacking: c.lacking(), Receipted: slices.Clone(c.state.Receipted[:]), Settled: c.state.Settled, Fetched: q.keepKeys,
-		Pause: c.pause(), CameLate: c.newest.Load() == nil, Adrift: c.wasAdrift && c.state.Adrift,
+		Proxied: c.state.Proxied, Pause: c.pause(), CameLate: c.newest.Load() == nil, Adrift: c.wasAdrift && c.state.Adrift,
 	}
 	if c.state.LastHeader != followsNone {
 		cfg.LastHeader = c.state.LastHeader

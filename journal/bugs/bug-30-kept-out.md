@@ -66,7 +66,10 @@ The difficulty is who gets one, since a whole crowd that starts early has lost i
 - A client that has just started, or has missed a round, deals too. It gets one if its newest record is of a published round, since the crowd was in that, and has no need to deal. That took the first round from 2 misses in the same 48 tries to none.
   The record may be two rounds old, or a censoring entry could keep back the newer. A claim that three servers have denied gets none, since everyone's may have been.
 
-That leaves a dealing just after an aborted round or a denial, and a line that has just become slow. There the whole crowd may be in the same state, and nothing that a client sees tells a slow line from busy servers.
+- A model that wrote none of the code kept 6 of 6 clients out behind a local proxy, which took each body at once. A line whose speed cannot be seen now counts as slow. So does one whose receipts come from a server that lacks the whole body, which would have let a liar make any line seem fast. `TestALineWhoseSpeedCannotBeSeenIsSlow` has those. With whole tables, proxied clients thus lose their spread.
+
+The same model kept out 5 of 5 at 320 kbit/s, since the third turn then has no room for three bodies. `TestCensorsThatReadLateCostNoRoundOnTheSlowestLines` is marked for that.
+That also leaves a dealing just after an aborted round or a denial, and a line that has just become slow. There the whole crowd may be in the same state, and nothing that a client sees tells a slow line from busy servers.
 Up to a quarter of a crowd that comes back from an outage can now deal early together. That was not measured.
 A head start costs no bytes, unless receipts are late. The second upload then comes as soon as for a client that drew the end of the spread.
 

@@ -16,18 +16,24 @@ const (
 )
 
 // An uplink has the best speed at which a body has lately left. The latest would not do: busy servers make every line seem slow.
+// A line whose speed cannot be seen counts as slow.
 type uplink struct {
+	isHidden bool // as in [Config.Proxied]
+
 	perByte    time.Duration
 	measuredAt time.Time
 }
 
-// measure takes in a body of so many bytes, which a turn has delivered.
+// measure takes in a body of so many bytes, whose receipts a turn has brought.
 func (k *uplink) measure(t *turn, bytes int, now time.Time) {
 	if bytes < 2*buffered {
 		return
 	}
-	lastWrite, _ := t.link.socket.Progress()
+	lastWrite, writing := t.link.socket.Progress()
 	perByte := lastWrite.Sub(t.sentAt) / time.Duration(bytes-buffered)
+	if k.isHidden || writing || !t.hasBody { // a liar can pass on the receipts for another server's copy
+		perByte = 2 * slowByte
+	}
 	if k.measuredAt.IsZero() || perByte < k.perByte || now.Sub(k.measuredAt) > time.Hour {
 		k.perByte, k.measuredAt = perByte, now
 	}
@@ -36,7 +42,7 @@ func (k *uplink) measure(t *turn, bytes int, now time.Time) {
 // onSaved notes that a link has brought an upload's fifth receipt.
 func (u *uploader) onSaved(up *upload, l *Link) {
 	u.afterSaved = up.round.number + 1
-	if t := up.turns.of(l.peer); up.submission != nil && t.link == l && t.hasBody {
+	if t := up.turns.of(l.peer); up.submission != nil && t.link == l {
 		u.uplink.measure(t, len(up.submission.Body), u.clock.now)
 	}
 }
