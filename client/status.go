@@ -39,6 +39,7 @@ type Status struct {
 	Enrolled bool
 	Number   uint32 // the client's number in the ledger, if Enrolled; it changes after a long absence
 	Entry    int    // the server it is connected to, from 1 to 7; 0 if none, or if that one is late with a reply
+	Alone    bool   // it has no connection and is dialling nobody, so no server can time what it does
 	Proxied  bool
 	Reads    bool // it is sent every round's posts
 
@@ -101,7 +102,7 @@ func (c *Client) updateStatus(s session.Status) {
 	old := c.status
 	c.status = Status{
 		Enrolled: s.Enrolled, Number: s.Number, Entry: s.Entry, Proxied: old.Proxied, Reads: old.Reads, Interrupted: old.Interrupted,
-		Stalled: s.Stalled, Problem: s.Problem,
+		Alone: s.Alone, Stalled: s.Stalled, Problem: s.Problem,
 		Round: s.Round, Terms: s.Terms, UploadAt: s.UploadAt, CutOff: s.CutOff,
 		Crowd: s.Crowd, ClockError: s.ClockError, Visit: s.Visit, RoundEnds: s.RoundEnds,
 	}

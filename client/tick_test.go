@@ -71,3 +71,22 @@ func TestAVisitorsTicksHaveThePostsOnlyWhileItHasHungUp(t *testing.T) {
 		}
 	})
 }
+
+func TestTicksHaveThePostsOnlyOnceNoServerIsConnected(t *testing.T) {
+	t.Parallel()
+	withPage.simulate(t, period, 1, func(w *testFederation) {
+		w.run()
+		w.until(3, 0.05)
+		entry := w.client.Status().Entry
+		w.set(serverBehaviour{dead: true}, allBut([]int{entry})...)
+		w.set(serverBehaviour{withhold: true, sendsNoRecords: true}, entry)
+		hasPosts := func(s view.State) bool { return s.Posts != nil }
+		if slices.ContainsFunc(w.ticks(period), hasPosts) {
+			t.Error("a silent entry could time a tick that has the posts")
+		}
+		w.set(serverBehaviour{dead: true}, entry)
+		if !slices.ContainsFunc(w.ticks(period), hasPosts) {
+			t.Error("with no server in reach, the page is told nothing")
+		}
+	})
+}

@@ -8,7 +8,7 @@ In a browser the first two share the client's one thread. A measurement can only
 **Cause.** One reply had both the countdown and the posts.
 
 **Fix.** A tick has no posts, and does not read the queue. The page gets them when the view's version changes: at an order, a press of Update, a return to the tab, or a wake. It follows them while an order is being saved or a text erased.
-Between the visits of long rounds no server is connected, so there the list stays live. Ticks no longer repaint the page.
+While the client has no connection and dials nobody, the list stays live. That is so between the visits of long rounds, and when it is offline. Ticks no longer repaint the page.
 
 Stale news has two dangers. It could be taken for fresh, so the list gives its time. And it keeps the text of a post that is out, so the page drops the list after two minutes without input, with a post or without. The next input fetches it again.
 
@@ -18,4 +18,4 @@ Looking at random times, or for as long as the owner seems present, would keep t
 
 **What is left.** The owner's own actions, some microseconds to hand on an event, and a `post` command that is left waiting. The client in a browser was not measured.
 
-**Tests.** `TestTrapTicksAreTheSameWithAPostAndWithout` and `TestAVisitorsTicksHaveThePostsOnlyWhileItHasHungUp` fail if ticks have the posts. `TestThePageDrawsAPostsNewsOnlyForItsOwner` has the page's side, and `TestAWakeBringsThePosts` the time to cancel.
+**Tests.** `TestTrapTicksAreTheSameWithAPostAndWithout` and `TestAVisitorsTicksHaveThePostsOnlyWhileItHasHungUp` fail if ticks have the posts. `TestThePageDrawsAPostsNewsOnlyForItsOwner` has the page's side, `TestTicksHaveThePostsOnlyOnceNoServerIsConnected` a silent entry, and `TestAWakeBringsThePosts` the time to cancel.

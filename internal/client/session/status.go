@@ -10,6 +10,7 @@ import (
 // Status is how a session is doing. The fields are those of the public client.Status.
 type Status struct {
 	Enrolled, Stalled bool
+	Alone             bool
 	Number            uint32
 	Entry, Crowd      int
 	Problem           error
@@ -58,6 +59,7 @@ func (r *reporter) status() Status {
 		Enrolled: r.enrolled, Number: r.membership.number, Crowd: r.follower.crowd(), ClockError: r.clock.offset,
 		Newest: r.follower.last, Sampled: r.clockSync.sampled,
 	}
+	s.Alone = r.servers.count(func(p *peer) bool { return p.link != nil }) == 0
 	s.Visit, s.RoundEnds = r.visitor.stage()
 	s.Stalled, s.Problem = r.diagnose()
 	if entry := r.servers.entry; entry != nil && !entry.replyIsLate(r.clock) && !(s.Problem == ErrUnreachable && r.entryIsSilent()) {

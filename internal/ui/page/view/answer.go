@@ -45,7 +45,7 @@ type draft struct {
 // Answer serves one request, with a status as in HTTP and a reply in JSON.
 //
 //	GET  state?since=VERSION       the [State], at the next tick, or once its version differs
-//	GET  tick?since=VERSION        the same, but with the posts only if the version differs, or between visits
+//	GET  tick?since=VERSION        the same, but with the posts only if the version differs, or no server is connected
 //	GET  wait?since=VERSION        the same with only its version and the newcomer's wait, and so nothing of any post
 //	GET  rounds?from=N             the next few kept rounds; none when there are no more
 //	POST look                      changes the version, so that pages get the posts
@@ -116,11 +116,10 @@ func (v *View) await(ctx context.Context, since uint64) {
 
 func (v *View) tick(ctx context.Context, since uint64) State {
 	v.await(ctx, since)
-	s := v.withoutPosts()
-	if hasHungUp := s.Visit != "" && s.Visit != client.Entering; hasHungUp || s.Version != since {
-		return v.state()
+	if s := v.withoutPosts(); s.Version == since && !v.client.Status().Alone {
+		return s
 	}
-	return s
+	return v.state()
 }
 
 func (v *View) look() Reply {
