@@ -109,6 +109,14 @@ func (c *copyFinder) mayMiss(round uint64) bool {
 	return c.servers.count(func(p *peer) bool { return *c.reports.of(p) != nil && (*c.reports.of(p)).Next == round }) > 0
 }
 
+// isUnpublished reports whether three servers that are not stalled have said, in this visit, that a round is not out.
+func (c *copyFinder) isUnpublished(round uint64) bool {
+	return c.servers.count(func(p *peer) bool {
+		report := *c.reports.of(p)
+		return report != nil && !report.Stalled && report.Next <= round
+	}) >= MinAgreeing
+}
+
 // onUnseen notes a round in which a copy's post could be, unseen. Only later reports can rule that out.
 func (c *copyFinder) onUnseen(round uint64) { c.unseen = round + 1 }
 

@@ -27,8 +27,10 @@ type visitor struct {
 
 	pauseUntil time.Time
 
-	// These are of the last visit that has ended. The times are the federation's.
+	// These are of the last visit that has ended. The times are the federation's, and are dropped
+	// when the next visit begins, since that may show the federation's time to have been wrong.
 	outcome             Visit
+	nextRound           uint64
 	roundEnds, returnAt time.Time
 }
 
@@ -37,6 +39,9 @@ func (v *visitor) beginPause() { v.pauseUntil = v.clock.after(v.pause) }
 
 // advance ends the visit, if there is nothing more to do in the round.
 func (v *visitor) advance() {
+	if !v.isBefore(v.returnAt) {
+		v.roundEnds, v.returnAt = time.Time{}, time.Time{}
+	}
 	for up := range v.uploader.pending {
 		switch r := up.round; {
 		case !v.long || v.clock.due(v.schedule.deadlineOf(r)):
@@ -56,8 +61,17 @@ func (v *visitor) isUsedUp(round uint64) bool {
 	return v.uploader.mayHaveBuilt(round) && v.schedule.next == round && v.clockSync.isTrusted() && !v.clockSync.pollFailed
 }
 
+// isFilling reports whether a round that is said to end then is the one that is filling. Terms may be from a time
+// when the servers' clocks were ahead. So a client that has come back leaves again only on three servers' word.
+func (v *visitor) isFilling(round uint64, ends time.Time) bool {
+	return v.clock.local(ends).Before(v.clock.after(v.length+v.period)) && (round >= v.nextRound || v.copies.isUnpublished(round))
+}
+
 func (v *visitor) end(round uint64, roundEnds, nextUploadAt time.Time) {
-	v.outcome, v.roundEnds, v.returnAt = Unsure, roundEnds, nextUploadAt.Add(-v.lastTurn)
+	if !v.isFilling(round, roundEnds) {
+		return
+	}
+	v.outcome, v.nextRound, v.roundEnds, v.returnAt = Unsure, round+1, roundEnds, nextUploadAt.Add(-v.lastTurn)
 	if v.settler.hasReceipt(round) {
 		v.outcome = Entered
 	}
