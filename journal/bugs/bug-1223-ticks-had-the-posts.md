@@ -2,8 +2,15 @@
 
 This is what [bug 350](bug-350-timed-drawing.md) left. A model that wrote none of the code found it by reading.
 
-**How it showed.** No measurement showed it: an entry picked the round with the post 49% to 50% of the time in 600 tries, and 52% to 60% in shorter runs. But every tick read the queue, encoded the posts and drew their news, at a moment that an entry can learn.
-In a browser the first two share the client's one thread. A measurement can only bound such a leak, so we removed it.
+**How it showed.** In the program no measurement showed it: an entry picked the round with the post 49% to 50% of the time in 600 tries, and 52% to 60% in shorter runs. But every tick read the queue, encoded the posts and drew their news, at a moment that an entry can learn.
+In a browser the first two share the client's one thread. There it is real. `TestTimingTheWorker` times Chromium's worker from its own page, in two browsers of which one has a waiting post. Each of 500 tries is twenty replies, and the host was crowded.
+
+| reply | without a post | with one | the browser with the post was slower |
+| --- | --- | --- | --- |
+| with the posts, as each tick was | 249 µs | 282 µs | 65% |
+| without them, as a tick is now | 223 µs | 223 µs | 51% |
+
+A guess gets 50%, and the standard error is 2.2 points. That is one run, and leaves out the drawing and the network.
 
 **Cause.** One reply had both the countdown and the posts.
 
@@ -16,6 +23,6 @@ Looking at random times, or for as long as the owner seems present, would keep t
 
 **Cost.** The owner must ask to see "Published", or that a post is kept. Cancel can be on offer when it is too late, and then says so. A published text can stay on the screen for two minutes after the last input, where it went within a second.
 
-**What is left.** The owner's own actions, some microseconds to hand on an event, and a `post` command that is left waiting. The client in a browser was not measured.
+**What is left.** The owner's own actions, some microseconds to hand on an event, and a `post` command that is left waiting. Nobody has timed a browser's client from a server.
 
 **Tests.** `TestTrapTicksAreTheSameWithAPostAndWithout` and `TestAVisitorsTicksHaveThePostsOnlyWhileItHasHungUp` fail if ticks have the posts. `TestThePageDrawsAPostsNewsOnlyForItsOwner` has the page's side, `TestTicksHaveThePostsOnlyOnceNoServerIsConnected` a silent entry, and `TestAWakeBringsThePosts` the time to cancel.
