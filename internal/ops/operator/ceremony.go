@@ -19,6 +19,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/gofrs/flock"
+
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
@@ -147,32 +149,62 @@ func Init(home string, site Site) error {
 	})
 }
 
+// unfinishedFile is in a folder, and locked, while createHome fills it.
+const unfinishedFile = "init.lock"
+
+var homeFiles = []string{homedir.KeyFile, newsroomKeyFile, homedir.SettingsFile, serialFile, CardFile}
+
 // createHome fills a folder that has none of a home's files yet. writeRest must write the key last,
-// so that an interrupted attempt leaves nothing that looks like a home.
+// so that an interrupted attempt leaves nothing that looks like a home, and can be repeated.
 func createHome(home string, card []byte, writeRest func() error) error {
-	files := []string{homedir.KeyFile, newsroomKeyFile, homedir.SettingsFile, serialFile, CardFile}
+	marker, precious := filepath.Join(home, unfinishedFile), homeFiles
+	if _, state, _ := durable.Lstat(marker); state == durable.Present {
+		precious = homeFiles[:2] // the keys. The rest is from an attempt that was interrupted
+	}
+	if err := checkAbsent(home, precious); err != nil {
+		return err
+	}
+	lock := flock.New(marker)
+	locked, err := false, durable.MkdirAll(home)
+	if err == nil {
+		locked, err = lock.TryLock()
+	}
+	if err != nil {
+		return cannotWrite(home, err)
+	} else if !locked {
+		return fmt.Errorf("another `init` is filling %s: let it finish", home)
+	}
+	defer os.Remove(marker)
+	defer lock.Unlock()
+	if err := checkAbsent(home, precious); err != nil { // another may have finished meanwhile
+		return err
+	}
+	if err = durable.WritePublicFile(filepath.Join(home, CardFile), card); err == nil {
+		err = writeRest()
+	}
+	if err != nil {
+		for _, name := range homeFiles {
+			os.Remove(filepath.Join(home, name)) // so that the attempt can be repeated
+		}
+		return cannotWrite(home, err)
+	}
+	return nil
+}
+
+func checkAbsent(home string, files []string) error {
 	for _, name := range files {
 		if _, state, err := durable.Lstat(filepath.Join(home, name)); err != nil {
-			return fmt.Errorf("cannot write to %s (%w): check the disk and its permissions", home, err)
+			return cannotWrite(home, err)
 		} else if state == durable.Present {
 			return fmt.Errorf("%s already exists, and replacing it would lose it for good: choose another --home",
 				filepath.Join(home, name))
 		}
 	}
-	err := durable.MkdirAll(home)
-	if err == nil {
-		err = durable.WritePublicFile(filepath.Join(home, CardFile), card)
-	}
-	if err == nil {
-		err = writeRest()
-	}
-	if err != nil {
-		for _, name := range files {
-			os.Remove(filepath.Join(home, name)) // so that the attempt can be repeated
-		}
-		return fmt.Errorf("cannot write to %s (%w): check the disk and its permissions", home, err)
-	}
 	return nil
+}
+
+func cannotWrite(home string, err error) error {
+	return fmt.Errorf("cannot write to %s (%w): check the disk and its permissions", home, err)
 }
 
 // Assemble makes a federation of rules, and of the files of seven servers' cards.
