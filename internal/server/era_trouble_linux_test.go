@@ -5,8 +5,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -74,12 +72,11 @@ func TestAChangeOfEraOutlastsALockedOrFullFolder(t *testing.T) {
 	g.waitUntil("server 3's file has the new era", func() bool { return must.Get(federation.Load(file)).Era() == 1 })
 }
 
-// Server 3 cannot replace its federation's file, and fails just after it has erased the old log. So would all seven, if they were set up alike.
+// Server 3 cannot replace its federation's file, and its disk is put back to just after it erased the old log. So would all seven, if they were set up alike.
 func TestTheSuccessionIsOnDiskBeforeTheLogIsErased(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
 	g := createCluster(t, federation.DefaultTables)
-	g.mayEndWith = syscall.EISDIR
 	g.adjust = func(_ context.Context, _ int, config server.Config) server.Config {
 		config.WrapSubmit = func(submit func([]byte)) func([]byte) { return submit } // rounds run by the clock
 		return config
@@ -87,15 +84,15 @@ func TestTheSuccessionIsOnDiskBeforeTheLogIsErased(t *testing.T) {
 	g.start(allServers...)
 	g.waitPublished(0, allServers...)
 	must.Get(0, os.MkdirAll(filepath.Join(g.Home(3), homedir.FederationFile+".new", "x"), 0o700))
-	must.Get(0, os.MkdirAll(filepath.Join(g.dataDir(3), homedir.EraFile+".new", "x"), 0o700))
 	for n := 1; n <= 5; n++ {
 		g.waitUntil("a vote is cast", func() bool {
 			_, err := operator.VoteForChange(t.Context(), g.Home(n), operator.ChangeRequest{MinCrowd: 2})
 			return err == nil
 		})
 	}
-	g.waitUntil("server 3 has left the era", func() bool { return strings.Contains(g.logs[3].String(), "the federation has changed") })
+	g.waitUntil("server 3 is in the new era", func() bool { return g.status(3).Era == 1 })
 	g.stop(3)
+	must.Get(0, os.Remove(filepath.Join(g.dataDir(3), homedir.EraFile)))
 	if era := must.Get(must.Get(homedir.Load(g.Home(3))).NewestFederation()).Era(); era != 1 {
 		t.Errorf("it would start in era %d", era)
 	}

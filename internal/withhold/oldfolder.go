@@ -3,6 +3,7 @@ package withhold
 import (
 	"path/filepath"
 
+	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/textfile"
 	"github.com/lanternwall/lanternwall/internal/sys/tomlfile"
@@ -24,7 +25,12 @@ func isUnadopted(listPath, archiveDir string) (unadopted, hasList bool) {
 
 // SaveBeside is [Save] for a command, which cannot know what program runs in the folder. It adopts none.
 func SaveBeside(archiveDir, path string, list List) error {
-	if unadopted, _ := isUnadopted(path, archiveDir); !unadopted {
+	unadopted, hasList := isUnadopted(path, archiveDir)
+	if unadopted && !hasList { // it may have been lost, and the old form lifts what it leaves out
+		notices, err := archive.PeekNotices(archiveDir)
+		list, unadopted = list.withNotices(notices), err == nil
+	}
+	if !unadopted {
 		return Save(path, list)
 	}
 	return save(path, List{}.withNotices(list.Withheld()), 0)

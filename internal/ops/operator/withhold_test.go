@@ -111,3 +111,14 @@ func TestWithholdInACopyOfAHomeReportsNoSuccess(t *testing.T) {
 		t.Errorf("the undo says %q", said)
 	}
 }
+
+// The folder has no serials, like every one of 77fa7de7.
+func TestWithholdingAfterALostListLiftsNothing(t *testing.T) {
+	h, first := stoppedMirror(t), archive.Place{Post: 1}
+	must.Get(Withhold(t.Context(), h.home, first, "why"))
+	must.Get(0, os.Remove(h.listPath()))
+	must.Get(Withhold(t.Context(), h.home, archive.Place{Post: 2}, "why"))
+	if must.Get(0, h.applyList()); !h.erased(first, "why") {
+		t.Error("the first post is no longer withheld")
+	}
+}
