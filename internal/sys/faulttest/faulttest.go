@@ -15,6 +15,9 @@ type Run func(operation func()) (failed string)
 // Each repeats a trial until it has failed each call in turn, as a bad disk does and as a passing shortage does.
 // The last trial of each kind has no fault. A trial sets up its files, calls run once, and checks what is left.
 func Each(t *testing.T, trial func(t *testing.T, run Run)) {
+	if testing.Short() {
+		t.Skip("it takes hundreds of runs, on one goroutine")
+	}
 	for _, errno := range []syscall.Errno{syscall.EIO, syscall.ENOMEM} {
 		for n, more := 0, true; more; n++ {
 			more = false
