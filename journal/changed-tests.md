@@ -222,3 +222,5 @@ The author of [that change](bugs/bug-1030-feigned-queue.md) wrote this list. Nob
 `TestAnUndoByTheOldProgramOutlastsTheUpgrade` no longer insists that the command has written `notices.toml`. `TestWithholdLeavesAnOldMirrorAListThatItCanRead` no longer lets it refuse.
 
 `TestTextsAreOverwrittenAfterACrashAndAtTheEndOfAnEra` had a retiring server overwrite a record that its archive lacked, which was [bug 1210](bugs/bug-1210-retired-erased-a-record.md). Its archive now has that round. What it asserts is the same.
+
+`TestNoImitationPassesForARoundOfALaterEra` now deletes the archive's `rounds.era`. With that file it would pass whatever the search did.

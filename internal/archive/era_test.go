@@ -58,6 +58,7 @@ func TestNoImitationPassesForARoundOfALaterEra(t *testing.T) {
 	fill(t, a, log.Rounds[:2])
 	frame := func(b []byte) []byte { return spool.Salt(2).Frame(nil, b) }
 	must.Get(a.rounds.WriteAt(slices.Concat(frame(twoLiars.Bytes()), frame(copied.Bytes()), frame(renumbered.Bytes())), a.roundsEnd))
+	check(t, os.Remove(filepath.Join(dir, eraFile))) // which would refute any imitation
 	fill(t, open(t, dir), log.Rounds)
 }
 
