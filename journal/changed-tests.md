@@ -207,6 +207,9 @@ The author of [that change](bugs/bug-1030-feigned-queue.md) wrote this list. Nob
 | `round/heldup_test.go` | Each member now has a turn's length. The old cases have that of a port that serves 5,000 in a period, and want the same votes |
 | `TestTrapALargerCrowdTakesMoreHeldUpMembers` | Its cases of 4,096 are now of an eighth of the crowd. The floor is in the port's time |
 | `TestMembersWhoPretendToBeHeldUpAbortNoRound`, `TestAQueueThatLetsFewThroughThinsNoRound` | Their cases of 5,000 and 1,000 pass. Each has a new case, which is marked |
+| `TestOnlyAnAdmittedFragmentIsLent` | It is now `TestLongBeforeTheDeadlineOnlyAnAdmittedFragmentIsLent`, with the same body. [A bypass](bugs/bug-212-unnoticed-loss.md) borrows pending fragments, so the check `lend !admitted` gave way to the four of `lendPending` |
+| The simulation's check of served roots | Stricter: only a contribution's may wait for its batch |
+| `TestServerWithoutItsKeyRepairsOnlyRoots` | Stricter: server 7 may again pass nothing in that round, not even a contribution |
 
 ## The changes with bugs 1220 to 1224
 

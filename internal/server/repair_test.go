@@ -271,6 +271,7 @@ func TestServerWithoutItsKeyRepairsOnlyRoots(t *testing.T) {
 	if err := os.RemoveAll(filepath.Join(g.Home(7), homedir.DataDir)); err != nil {
 		t.Fatal(err)
 	}
+	g.update(func() { g.statements = nil }) // it had its key until now
 	g.start(7)
 	g.waitServing(7)
 	var receipted bucketReceipts
@@ -298,6 +299,9 @@ func TestServerWithoutItsKeyRepairsOnlyRoots(t *testing.T) {
 	passers := submitted(g, func(e ledger.Answers) bool { return slices.ContainsFunc(e.Answers, passes) })
 	if len(passers) < federation.Quorum || slices.Contains(passers, 7) {
 		t.Errorf("servers %v passed what server 7 could not open", passers)
+	}
+	if slices.Contains(submitted(g, func(e ledger.Answers) bool { return e.Round == g.round }), 7) {
+		t.Error("server 7 passed a contribution that it could not open")
 	}
 	g.stop(1, 2)
 	wantPosts(t, g.waitPublished(g.closeRound(), 7), texts...)

@@ -34,7 +34,7 @@ func TestARebuiltFragmentIsServedOnlyIfItsHeaderNamesIt(t *testing.T) {
 	}
 }
 
-func TestOnlyAnAdmittedFragmentIsLent(t *testing.T) {
+func TestLongBeforeTheDeadlineOnlyAnAdmittedFragmentIsLent(t *testing.T) {
 	withServer(t, func(s *testServer) {
 		p := newSubmission(testScheme, 1)
 		if s.post(1, p); s.fragment(p) == nil || s.served(p.id(), true) != nil {
