@@ -4,8 +4,12 @@
 
 **Cause.** A change of era spares unsigned records, but retiring did not, since no retired server publishes. Nothing else could use a record either.
 
-**Fix.** Retiring erases a record only if the archive has its round, and `status` says when one is kept. A mirror in that folder fills the round from the record, and then erases it. The guide keeps records in a move.
+**Fix.** Retiring erases a record only if the archive has its round and wants no text of it, and `status` says when one is kept. A mirror in that folder fills the round from the record, and then erases it. The guide keeps records in a move.
 
 **Cost.** Until that mirror runs, a retired disk can hold the texts of a round that was voided.
+
+**What the first fix missed.** A second tester ran an older mirror first, which stored the round without the text. Retiring then erased the record. Records are now taken for any round that the archive has, by a mirror and at a server's start.
+
+**What is left.** `withhold` on a stopped server erases that round's record, as it must. If an older mirror has stored the round with a gap, and nothing has run there since, that gives up the missing text too.
 
 **Test.** `TestRetiringKeepsARecordUntilTheArchiveHasItsTexts` fails if retiring erases every record.

@@ -183,7 +183,13 @@ func askOnly(reader *bulletin.Reader, source int) func(context.Context, uint64) 
 }
 
 func (m *Mirror) copyRounds(ctx context.Context, reader *bulletin.Reader, log *slog.Logger) error {
+	seldom := rate.Sometimes{Interval: time.Minute}
 	for {
+		if err := datadir.TakeRecords(filepath.Dir(m.archive.Dir()), m.archive); err != nil { // the folder may be a server's
+			seldom.Do(func() {
+				log.Warn("cannot take the texts of a record that a server has left; will try again", "error", err)
+			})
+		}
 		round, err := reader.Wait(ctx, m.archive.NextRound())
 		// Neither a full disk nor a fork is a reason to stop serving the past.
 		if errors.Is(err, federation.ErrForked) {
@@ -289,7 +295,7 @@ func (m *Mirror) store(fed *federation.Federation, round *record.Round) error {
 			return err
 		}
 	}
-	return datadir.AppendWithRecord(filepath.Dir(m.archive.Dir()), m.archive, round) // the folder may be a server's
+	return m.archive.Append(round)
 }
 
 // saveFederation keeps the eras and the moves that the mirror has learned. After a restart, the

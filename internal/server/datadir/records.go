@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/lanternwall/lanternwall/internal/archive"
@@ -10,8 +11,8 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// This file has the unsigned records in a folder that no seated server is using. One that the
-// archive lacks may have the last copy of a text, so it stays until a mirror has put its round there.
+// This file has the unsigned records that a server left when it stopped. One may have
+// the last copy of a text, so it stays until the archive has taken its texts.
 
 // HasRecords reports whether the data folder at path may still have such a record, after [EraseAllEras].
 func HasRecords(path string) bool {
@@ -19,40 +20,48 @@ func HasRecords(path string) bool {
 	return state != durable.Absent
 }
 
-// eraseArchivedRecords erases the folder of each round that the archive has, and the folder of all rounds if it then has none.
-func eraseArchivedRecords(path string) error {
+// eachRound calls do for each round that has a folder.
+func eachRound(path string, do func(n uint64) error) error {
 	folders, _, err := durable.List(filepath.Join(path, roundsDir))
-	kept := false
 	for _, entry := range folders {
-		n, parseErr := strconv.ParseUint(entry.Name(), 10, 64)
-		if parseErr != nil {
-			continue
-		}
-		if _, _, lacked := archive.Peek(filepath.Join(path, ArchiveDir), n); lacked != nil {
-			kept = true
-		} else {
-			err = errors.Join(err, eraseRound(path, n, false))
+		if n, parseErr := strconv.ParseUint(entry.Name(), 10, 64); parseErr == nil {
+			err = errors.Join(err, do(n))
 		}
 	}
+	return err
+}
+
+// eraseArchivedRecords erases the folder of each round of which the archive wants nothing, and then the folder of all rounds if it has none.
+func eraseArchivedRecords(path string) error {
+	kept := false
+	isWanted := func(p record.Post) bool { return p.Withheld != nil && p.Withheld.Reason == "" }
+	err := eachRound(path, func(n uint64) error {
+		if r, _, lacked := archive.Peek(filepath.Join(path, ArchiveDir), n); lacked != nil || slices.ContainsFunc(r.Posts, isWanted) {
+			kept = true
+			return nil
+		}
+		return eraseRound(path, n, false)
+	})
 	if kept || err != nil {
 		return err
 	}
 	return durable.Remove(filepath.Join(path, roundsDir))
 }
 
-// AppendWithRecord appends a round to the archive of the folder at path, with any texts that only the
-// folder's record of it has. It then erases that record. It fails if it may need a record that it cannot read.
-func AppendWithRecord(path string, a *archive.Archive, r *record.Round) error {
-	saved, state, err := durable.Read(filepath.Join(path, roundDir(r.Number), recordFile))
-	if err != nil && !r.Complete() {
-		return err
-	}
-	filled := *r
-	if own, damage := record.ParseRecord(saved); damage == nil {
-		filled.Fill(a.Federation(), own.Posts)
-	}
-	if err := a.Append(&filled); err != nil || state != durable.Present {
-		return err
-	}
-	return EraseTexts(path, r.Number)
+// TakeRecords gives the archive of the folder at path the texts of each record whose round it has, and erases
+// that record. The archive must already obey its list of withheld posts.
+func TakeRecords(path string, a *archive.Archive) error {
+	return eachRound(path, func(n uint64) error {
+		if n >= a.NextRound() {
+			return nil
+		}
+		own, state, err := durable.ReadChecked(filepath.Join(path, roundDir(n), recordFile), record.ParseRecord)
+		if state == durable.Present {
+			err = a.Fill(&record.Round{Record: *own})
+		}
+		if err != nil && state != durable.Damaged {
+			return err
+		}
+		return EraseTexts(path, n)
+	})
 }

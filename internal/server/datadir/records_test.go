@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
@@ -25,15 +26,22 @@ func TestRetiringKeepsARecordUntilTheArchiveHasItsTexts(t *testing.T) {
 
 	a := must.Get(archive.Open(files.dir.Path(ArchiveDir), fed))
 	defer a.Close()
-	must.Get(0, errors.Join(os.Rename(saved, saved+".away"), os.Mkdir(saved, 0o700)))
-	if AppendWithRecord(path, a, without) == nil || a.NextRound() > 0 {
-		t.Fatal("it does without a record that it cannot read")
-	}
-	must.Get(0, errors.Join(os.Remove(saved), os.Rename(saved+".away", saved)))
-	if AppendWithRecord(path, a, log.Sign(whole.Record, 1, 2)) == nil || homedir.Missing(saved) {
+	if must.Get(0, TakeRecords(path, a)); homedir.Missing(saved) {
 		t.Fatal("it gives the record up for a round that it has not stored")
 	}
-	must.Get(0, AppendWithRecord(path, a, without))
+	if must.Get(0, errors.Join(a.Append(without), EraseAllEras(path, fed))); homedir.Missing(saved) {
+		t.Fatal("it gives the record up for a round that lacks the text")
+	}
+	obstacle := filepath.Join(a.Dir(), "apart", "0.new")
+	must.Get(0, os.MkdirAll(filepath.Join(obstacle, "x"), 0o700))
+	if TakeRecords(path, a) == nil || homedir.Missing(saved) {
+		t.Fatal("it gives the record up for a text that it could not write")
+	}
+	must.Get(0, errors.Join(os.RemoveAll(obstacle), os.Rename(saved, saved+".away"), os.Mkdir(saved, 0o700)))
+	if TakeRecords(path, a) == nil {
+		t.Fatal("it does without a record that it cannot read")
+	}
+	must.Get(0, errors.Join(os.Remove(saved), os.Rename(saved+".away", saved), TakeRecords(path, a)))
 	if len(a.Wanted()) > 0 || a.NextRound() != 1 || !homedir.Missing(saved) {
 		t.Error("the archive lacks the text, or the record is left")
 	}

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -115,13 +114,12 @@ func (f *RoundFiles) Erase(ctx context.Context, floor, next uint64) error {
 
 // eraseRounds is [RoundFiles.Erase] for the data folder at path.
 func eraseRounds(path string, floor, next uint64) error {
-	folders, _, err := durable.List(filepath.Join(path, roundsDir))
-	for _, entry := range folders {
-		if n, parseErr := strconv.ParseUint(entry.Name(), 10, 64); parseErr == nil && n < floor {
-			err = errors.Join(err, eraseRound(path, n, n >= next))
+	return eachRound(path, func(n uint64) error {
+		if n >= floor {
+			return nil
 		}
-	}
-	return err
+		return eraseRound(path, n, n >= next)
+	})
 }
 
 // eraseRound destroys a round's folder. Its secrets go even if its record must stay, or cannot be erased.
