@@ -17,7 +17,7 @@ A guess gets 50%, and the standard error is 2.2 points. That is one run, and lea
 **Fix.** A tick has no posts, and does not read the queue. The page gets them when the view's version changes: at an order, a press of Update, a return to the tab, or a wake. It follows them while an order is being saved or a text erased.
 While the client has no connection and dials nobody, the list stays live. That is so between the visits of long rounds, and when it is offline. Ticks no longer repaint the page.
 
-Stale news has two dangers. It could be taken for fresh, so the list gives its time. And it keeps the text of a post that is out, so the page drops the list after two minutes without input, with a post or without. The next input fetches it again.
+Stale news has two dangers. It could be taken for fresh, so the list gives its time. At first it still said "Seconds left: about 60" of a post that was out, as a model that wrote none of the code showed. Each wait now ends at a time of day, which `TestAnOldListNamesNoTimeLeft` checks. And it keeps the text of a post that is out, so the page drops the list after two minutes without input, with a post or without. The next input fetches it again.
 
 Looking at random times, or for as long as the owner seems present, would keep the page live. But an entry that probes without pause needs no schedule.
 

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -135,4 +136,18 @@ func TestThePageDrawsAPostsNewsOnlyForItsOwner(t *testing.T) {
 	p.until(`putAway(), $("#mine").hidden && !document.body.textContent.includes("a secret")`)
 	p.click("#thanks")
 	p.until(`$("[data-step=published]") && $("#stale").hidden`)
+}
+
+func TestAnOldListNamesNoTimeLeft(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	p := newStagedPage(t, "a post")
+	p.open()
+	for hold, want := range map[string]string{"found": "until 9:01:00", "newcomer": "until about 9:20"} {
+		got := browsertest.Eval[string](t, p.tab, `Object.assign(mine, { at: new Date(2030, 0, 1, 9), grace: 60000, newcomer: 1200000 }),
+			mine.posts[0].hold = "`+hold+`", showPosts(), $("#mine .step").textContent`)
+		if !strings.Contains(got, want) {
+			t.Errorf("the page says %q", got)
+		}
+	}
 }

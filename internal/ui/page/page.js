@@ -193,9 +193,10 @@ function sayStep(post, step, ended) {
 
 function sayHold(post) {
   if (post.hold === "erasing" && post.earlier) return say("hold.erasingearlier");
-  // The seconds go down in tens, because a screen reader speaks each change.
-  const figures = { crowd: post.least, newcomer: Math.ceil(mine.newcomer / 60000), found: Math.ceil(mine.grace / 10000) * 10 };
-  const said = say(`hold.${post.hold}`, number(figures[post.hold] ?? 0));
+  // The list may be old, so it names a time of day, and never a time left.
+  const after = (ms, timeStyle) => new Date(mine.at.getTime() + ms).toLocaleTimeString(language.code, { timeStyle });
+  const figures = { crowd: number(post.least), newcomer: after(mine.newcomer, "short"), found: after(mine.grace, "medium") };
+  const said = say(`hold.${post.hold}`, figures[post.hold]);
   if (mine.deadline && ["crowd", "newcomer"].includes(post.hold)) return `${said} ${sayWhen(post)}`;
   return post.hold === "found" && post.earlier && mine.interrupted ? `${said} ${say("hold.interrupted")}` : said;
 }
