@@ -174,3 +174,22 @@ func TestAnOutageBeforeTheTimeThatIsVouchedForCostsNoRound(t *testing.T) {
 		}
 	}
 }
+
+// All seven stall for a moment as the client uploads, which the servers still vouch for. Its two first choices stay stalled.
+func TestABriefStallAtTheUploadTimeCostsNoRound(t *testing.T) {
+	t.Parallel()
+	for seed := range 12 * seeds() {
+		stalled := firstChoices(t, seed)
+		factored.simulate(t, period, seed, func(w *testFederation) {
+			w.run()
+			w.until(4, 0.05)
+			w.set(serverBehaviour{stalled: true}, everyone...)
+			w.until(4, 0.55)
+			w.set(serverBehaviour{}, allBut(stalled)...)
+			w.until(4, 1)
+			if offers, _, admitted := w.traffic(4); !admitted {
+				t.Errorf("seed %d: missed the round, with offers %v", seed, offers)
+			}
+		})
+	}
+}

@@ -403,6 +403,24 @@ It left these leads.
 
 ## At 6a51bb91
 
+A model that wrote none of the code judged 17 runs with new seeds, on seven crowded cores. They had two liars in large widenings, rescues, five and six old or empty disks, voids, and outages of over 30 rounds.
+No saved post was lost or doubled, no round forked, and no answer was stale. Of 133 promises, 89 held, 5 broke and 39 were not checked. An eighteenth run was void, since its harness gave a wrong word.
+
+| promise | how it broke |
+| --- | --- |
+| P27 | Bugs [1282](bugs/bug-1282-early-outage.md) and [1285](bugs/bug-1285-busy-past-the-deadline.md) |
+| P28 | Only after five or six lost disks, which is a limit |
+| P23, P24 | At a period of 4 s. Probably `short-period` |
+| P30 | At that period, and at a change of era. Probably `era-gap` |
+
+P17 is counted as held, though two posts never came out in one run. They were probably kept posts, which that harness did not send again. The run was not repeated.
+
+The testers of that commit, and of the fixes after it, left these leads.
+
+- From reading: too few contributions end a full round as `too_few`, which may use up the rule on fallen crowds.
+- From reading: a move does not change the server's address in its fronts' files. `withhold` on a server that is catching up may say that under five have the round.
+- Seen once: after a failed sync, `front add` left the front listed, with no file. A front on a retired server's port holds callers for 15 s.
+- From reading: members who wait in the kernel through a change of era count as held up.
 - Seen once: a client was left out beside one liar and a wiped server. The drill's liar still signed with a former colluder's key, and named every third client in that server's empty rosters. The client's number was a multiple of three, so that run had three faulty servers. That is from reading.
 - From reading: a door's clock that jumps a day forward and returns gives that day a second limit.
 - From reading: a liar that keeps announcing new URLs may grow a reader's log, and its map of reported errors.

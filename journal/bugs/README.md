@@ -419,3 +419,4 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1284](bug-1284-named-servers-that-move.md) | The guide said that a reader of named servers follows their moves |
 | [1226](bug-1226-visitor-away-after-wrong-clocks.md) | After the servers' clocks were put right, visitors stayed away until the false date |
 | [1248](bug-1248-init-cut-short.md) | `init` could not be repeated after a kill, and two at once spoiled each other |
+| [1285](bug-1285-busy-past-the-deadline.md) | A stall of one second left clients out of a published round |

@@ -249,11 +249,15 @@ func (c *courier) putOff(d *delivery, t *turn) {
 
 // busyTime returns how long not to dial a server that has declined. Even a brief backlog makes a server
 // decline, and liars can choose that time to drop their copies. So once a copy is out, there must be time to ask again.
+// Before that, one last try must remain, since servers vouch for a round in spite of a brief stall.
 func (c *courier) busyTime(d *delivery) time.Duration {
-	if d.count(sent) == 0 {
-		return c.period / 2
+	if d.count(sent) > 0 {
+		return max(c.minTurn, c.timeLeft(d)/2)
 	}
-	return max(c.minTurn, c.timeLeft(d)/2)
+	if untilLastTry := c.timeLeft(d) - 2*c.restTime(min(d.span, c.period)); untilLastTry >= c.minTurn {
+		return min(untilLastTry, c.period/2)
+	}
+	return c.period / 2
 }
 
 // timeLeft returns the time to the deadline, up to a pace.
