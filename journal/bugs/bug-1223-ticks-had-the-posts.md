@@ -18,10 +18,11 @@ A guess gets 50%, and the standard error is 2.2 points. That is one run, and lea
 While the client has no connection and dials nobody, the list stays live. That is so between the visits of long rounds, and when it is offline. Ticks no longer repaint the page.
 
 Stale news has two dangers. It could be taken for fresh, so the list gives its time. At first it still said "Seconds left: about 60" of a post that was out, as a model that wrote none of the code showed. Each wait now ends at a time of day, which `TestAnOldListNamesNoTimeLeft` checks. And it keeps the text of a post that is out, so the page drops the list after two minutes without input, with a post or without. The next input fetches it again.
+That tester also kept using the page for ten minutes after a post was out. The client had forgotten the post by then, so Cancel seemed to work. Any input now fetches a list that is two minutes old, which `TestAnOwnerWhoStaysSeesThatAPostIsOut` checks.
 
 Looking at random times, or for as long as the owner seems present, would keep the page live. But an entry that probes without pause needs no schedule.
 
-**Cost.** The owner must ask to see "Published", or that a post is kept. Cancel can be on offer when it is too late, and then says so. A published text can stay on the screen for two minutes after the last input, where it went within a second.
+**Cost.** The owner must ask to see "Published", or that a post is kept. Cancel can be on offer when it is too late, and then says so. A published text can stay on the screen for up to four minutes, where it went within a second.
 
 **What is left.** The owner's own actions, some microseconds to hand on an event, and a `post` command that is left waiting. Nobody has timed a browser's client from a server.
 

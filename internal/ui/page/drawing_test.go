@@ -151,3 +151,16 @@ func TestAnOldListNamesNoTimeLeft(t *testing.T) {
 		}
 	}
 }
+
+// The client forgets a post ten minutes after it is out. An owner who stays at the page must learn of it before then.
+func TestAnOwnerWhoStaysSeesThatAPostIsOut(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	p := newStagedPage(t, "a secret")
+	p.open()
+	p.until(`$("#mine .post")?.textContent == "a secret" && $("#as-of").innerText.includes("does not update itself")`)
+	p.view.Apply(client.Event{Kind: client.Published, Post: p.client.Waiting()[0].ID})
+	p.until(`mine.at = new Date(Date.now() - 3 * 60000), true`)
+	p.click("#thanks")
+	p.until(`$("[data-step=published]")`)
+}

@@ -251,8 +251,9 @@ function putAwayLater() {
   clearTimeout(idleTimer);
   [idleTimer, isIdle] = [setTimeout(putAway, idleLimit), false];
 }
+// An owner who stays gets news too, since the client soon forgets a post that is out.
 function noteOwner() {
-  if (isIdle) look();
+  if (isIdle || mine && Date.now() - mine.at > idleLimit) look();
   putAwayLater();
 }
 
