@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,7 +19,10 @@ import (
 // The old server.key is made longer than this process may write, so that only its overwriting fails.
 // That limit is the whole process's, so the test is not parallel.
 func TestAFailedOverwriteOfAKeyIsReported(t *testing.T) {
-	const limit = 16 << 20
+	limit := int64(16 << 20)
+	if log, err := os.Stat(flag.Lookup("test.testlogfile").Value.String()); err == nil {
+		limit += log.Size() >> 20 << 20 // go test notes there each file that is opened, and fails the package if it cannot
+	}
 	for size, want := range map[int64]string{limit: "and overwritten its keys", limit + 1: "could NOT overwrite"} {
 		g := createCluster(t, federation.DefaultTables)
 		var usual syscall.Rlimit
@@ -38,7 +42,7 @@ func TestAFailedOverwriteOfAKeyIsReported(t *testing.T) {
 		}
 		says := run(func() {
 			must.Get(0, os.Truncate(filepath.Join(g.Home(1), homedir.KeyFile), size))
-			must.Get(0, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: limit, Max: usual.Max}))
+			must.Get(0, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: uint64(limit), Max: usual.Max}))
 		})
 		if !strings.Contains(says, "still in its memory") {
 			t.Errorf("before its restart it says: %s", says)

@@ -10,6 +10,6 @@
 
 **What the first fix missed.** A second tester ran an older mirror first, which stored the round without the text. Retiring then erased the record. Records are now taken for any round that the archive has, by a mirror and at a server's start.
 
-**What is left.** `withhold` on a stopped server erases that round's record, as it must. If an older mirror has stored the round with a gap, and nothing has run there since, that gives up the missing text too.
+`withhold` on a stopped server had the same mistake, which the fix's author found by reading. It now takes the record's other texts before it erases it.
 
-**Test.** `TestRetiringKeepsARecordUntilTheArchiveHasItsTexts` fails if retiring erases every record.
+**Test.** `TestRetiringKeepsARecordUntilTheArchiveHasItsTexts` fails if retiring erases every record. `TestWithholdKeepsTheOtherTextsOfARecord` fails if `withhold` erases it first.

@@ -110,16 +110,16 @@ func Withhold(ctx context.Context, home string, place archive.Place, reason stri
 	if err := h.awaitPublished(ctx, place.Round); err != nil {
 		return "", err
 	}
-	// A server that was stopped just after it published the round still has this file.
-	if err := datadir.EraseTexts(h.data, place.Round); err != nil {
-		return "", fmt.Errorf("cannot erase the unsigned copy of round %d: %w", place.Round, err)
-	}
 	list.Set(place, reason)
 	if err := withhold.SaveBeside(h.archivePath(), h.listPath(), list); err != nil {
 		return "", err
 	}
 	if err := h.erase(ctx, place, reason); err != nil {
 		return "", err
+	}
+	// A server keeps this file for a while after it has published the round. It goes last, since the archive may want its other texts.
+	if err := datadir.EraseTexts(h.data, place.Round); err != nil {
+		return "", fmt.Errorf("cannot erase the unsigned copy of round %d: %w", place.Round, err)
 	}
 	if err := h.checkNoCopy(ctx); err != nil {
 		return "", err
@@ -220,6 +220,9 @@ func (h archiveHome) applyList() error {
 	defer a.Close()
 	if err := withhold.NewKeeper(h.listPath()).Apply(a); err != nil {
 		return err
+	}
+	if err := datadir.TakeRecords(h.data, a); err != nil {
+		return fmt.Errorf("the post is on the list, but an unsigned copy of its round may be left (%w): mend the cause and run this again", err)
 	}
 	return withhold.Bind(h.listPath(), fed)
 }

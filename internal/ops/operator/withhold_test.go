@@ -122,3 +122,22 @@ func TestWithholdingAfterALostListLiftsNothing(t *testing.T) {
 		t.Error("the first post is no longer withheld")
 	}
 }
+
+// The archive has the round without its second text, which only the server's unsigned record has.
+func TestWithholdKeepsTheOtherTextsOfARecord(t *testing.T) {
+	dir, fed := t.TempDir(), federationtest.New(federationtest.Options{})
+	h, log := archiveHome{dir, dir}, recordtest.New(fed)
+	whole, saved := log.Publish("one", "two"), filepath.Join(dir, "rounds", "0", "record")
+	must.Get(0, os.WriteFile(filepath.Join(dir, homedir.FederationFile), fed.Marshal(), 0o600))
+	must.Get(0, os.MkdirAll(filepath.Dir(saved), 0o700))
+	must.Get(0, os.WriteFile(saved, whole.Record.Marshal(), 0o600))
+	a := must.Get(archive.Open(h.archivePath(), fed.Federation))
+	must.Get(0, a.Append(log.Without(whole, "an order", 2)))
+	a.Close()
+
+	must.Get(Withhold(t.Context(), h.home, archive.Place{Post: 1}, "why"))
+	r, _, err := archive.Peek(h.archivePath(), 0)
+	if must.Get(0, err); r.Posts[0].Withheld == nil || r.Posts[1].Text != whole.Posts[1].Text || !homedir.Missing(saved) {
+		t.Errorf("the archive has %v, and the record is gone: %v", r.Posts, homedir.Missing(saved))
+	}
+}
