@@ -18,6 +18,7 @@ CI refused three changes in a row, each for other tests. Five groups of tests ra
 | `TestInBrowsers`, with no network | Probably [a line that was lost in a stall](bugs/bug-1010-line-lost-in-a-stall.md) |
 | Three tests of the server | [They raced it](bugs/bug-1011-three-tests-raced.md) |
 | *overfull-whole* | It ran beside *bench*, on the same cores. Its swarm was 2.5 s late for want of a core, and four clients missed a round. That the one caused the other is inferred |
+| The server's tests, with "file too large" | One test limits the size of every file of its process. The log of `go test` had outgrown that limit, which [now allows for it](changed-tests.md#a-second-reading-of-the-changes-after-6a51bb91) |
 | `TestSmoke` | It ran at that load of 350, and a round took 8.1 s of 8. It is now among the drills |
 
 ## What was tried
@@ -45,10 +46,13 @@ No post was lost. So the largest drills book 22 or 24 cores. On a crowded host t
 That is not always enough. With 16 cores each, and about 60% of their time taken, *traitors-whole* and *treason* each had a round take over two periods as their flood began.
 *Treason* then passed at 53e2710c and with the later fixes, side by side, with slowest rounds of 4.2 and 4.4 s. So those fixes are probably not the cause.
 
+After their fixes, three of those that run in virtual time each passed 20 times running: the slow log under the race detector, the two censors beside a dead server, and the copied folders.
+
 ## Still not dependable
 
 - A host that becomes crowded in the middle of a drill can still fail it. We did not excuse such runs, or play them again.
 - `TestSixSoundServersGoOnWithinTwoPeriodsOfTheWord` allows 4 s of real time. It failed once on four shared cores, under forced pauses of up to 3.5 s. It needs a virtual clock.
   `TestRoundsComeAgainAfterThreeClocksJumpedAhead` failed in that run too, when its log stood still for about 30 s. Want of CPU is inferred: each passed twice with the same pauses on free cores.
+- Two tests of the client [rest on their seeds](changed-tests.md#the-changes-with-bugs-1220-to-1224). With other draws, one counted 71 handshakes for a limit of 48, and a client missed a round in the other. Nobody has looked for the causes.
 - *floods* keeps [a limit that leaves no room](flaky-tests.md#drills).
 - The step `mutate` still gives a test five runs in which to fail. It prints `UNSTEADY` for each that needs a second, so that those can be mended and the repeats removed.

@@ -426,3 +426,17 @@ The testers of that commit, and of the fixes after it, left these leads.
 - From reading: a liar that keeps announcing new URLs may grow a reader's log, and its map of reported errors.
 - From reading: in long rounds, one failed write can show a post that never left as too late to cancel. A visit's end may cut short a search for withheld texts.
 - From reading: the desk shows no notice when its index lacks texts. A saved search of about 450 Chinese characters may get status 431.
+
+## What the fixes from 6a51bb91 to 196b8b55 cost together
+
+The workload *steady* has 2,000 clients, 1,000 posts a round, a period of 8 s, and no fault. Each commit played it three times, alternately, on an idle machine of 32 cores. Every promise held in every run.
+
+| in a round | factored, before | after | whole, before | after |
+| --- | --- | --- | --- | --- |
+| the busiest server's CPU, s | 1.8 to 1.9 | 1.8 to 1.9 | 4.1 | 4.1 to 4.5 |
+| its traffic in, MB | 8 | 8 | 249 to 250 | 249 to 251 |
+| from the close to co-signed, median, s | 0.19 to 0.20 | 0.19 to 0.20 | 0.26 to 0.27 | 0.25 to 0.27 |
+| a client's upload, KB | 0.7 | 0.7 | 277.3 | 277.3 |
+| a client's memory, KB | 212 to 230 | 261 to 266 | 404 to 447 | 450 to 515 |
+
+All processes together used 4% more CPU. We did not look for the cause of that, or of the clients' memory. No bypass or rescue ran, so their costs under attack are still only calculated.

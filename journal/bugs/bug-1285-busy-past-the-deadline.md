@@ -9,4 +9,4 @@ Halving the time left at each refusal would do that too, but would take up to fo
 
 **Cost.** In an overload, at most one more dial at each server in a round.
 
-**Test.** `TestABriefStallAtTheUploadTimeCostsNoRound` missed the round at 2 of its 48 seeds before the fix.
+**Test.** `TestABriefStallAtTheUploadTimeCostsNoRound` missed the round at 2 of its 48 seeds before the fix. The tester's run, cut to six rounds, then left nobody out. Before, it showed the bug in about half of the rounds with a stall, so that is weak evidence.

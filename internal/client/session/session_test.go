@@ -276,3 +276,22 @@ func TestTheCrowdComesToANewEraOneByOne(t *testing.T) {
 		t.Errorf("%d different times", len(starts))
 	}
 }
+
+func TestTheRestAreNotAskedWhileFourServersAreBusy(t *testing.T) {
+	for busy, wantAsked := range map[int]bool{MinAgreeing: true, MinAgreeing + 1: false} {
+		s, up := built(time.Second)
+		for _, p := range s.servers.peers[:busy] {
+			p.busyUntil = s.clock.after(period)
+		}
+		s.uploader.courier.askTheRest(&up.delivery)
+		if asked := up.count(unasked) < federation.Size; asked != wantAsked {
+			t.Errorf("beside %d busy servers, the rest are asked: %v", busy, asked)
+		}
+	}
+}
+
+func TestAnExclusionIsToldEvenInAStall(t *testing.T) {
+	if err := StatusError(&wire.Status{Standing: federation.Excluded, Stalled: true}); err != ErrExcluded {
+		t.Errorf("got %v", err)
+	}
+}
