@@ -367,36 +367,51 @@ func TestWhatARoundCostsAClient(t *testing.T) {
 		t.Skip("it only counts bytes")
 	}
 	t.Parallel()
-	const rounds = 630 // six renewals
 	for name, c := range map[string]struct {
-		dropsEvery uint64
-		up, all    int64
-	}{"staying": {rounds * 2, 870, 1560}, "dropping out": {10, 1100, 2000}} {
-		factored.simulate(t, period, 1, func(w *testFederation) {
-			w.addOtherPosts(200)
-			w.do(func() { w.rotates = true })
-			w.run()
-			w.until(10, 0.2)
-			before := w.client.Status()
-			for round := uint64(10); round < 10+rounds; round++ {
-				if round%c.dropsEvery == 0 {
-					w.set(serverBehaviour{hangsUpInBody: true}, everyone...)
-					w.await(w.ctx, func() bool { return len(w.uploads[round]) > 0 })
-					w.set(serverBehaviour{dead: true}, everyone...)
-					w.until(round, 1)
-					w.set(serverBehaviour{}, everyone...)
-				}
-				w.until(round+1, 0.2)
-			}
-			after := w.client.Status()
-			w.stop()
-			up, down := (after.Sent-before.Sent)/rounds, (after.Received-before.Received)/rounds
-			t.Logf("%s: %d bytes up and %d down, with dealings in %v and %d handshakes", name, up, down, w.dealings, w.handshakes)
-			if up > c.up || up+down > c.all {
-				t.Error("that is too many")
-			}
-		})
+		dropsEvery     uint64
+		seeds, up, all int64
+	}{
+		"staying": {2 * costRounds, 1, 870, 1560},
+		// A renewal that falls in a dropped round is dealt again, so one seed says little.
+		"dropping out": {10, 8, 1100, 2000},
+	} {
+		var up, down int64
+		for seed := range c.seeds {
+			sent, received := trafficWithDrops(t, byte(1+seed), c.dropsEvery)
+			up, down = up+sent, down+received
+		}
+		up, down = up/c.seeds/costRounds, down/c.seeds/costRounds
+		if t.Logf("%s: %d bytes up and %d down", name, up, down); up > c.up || up+down > c.all {
+			t.Error("that is too many")
+		}
 	}
+}
+
+const costRounds = 630 // six renewals
+
+// trafficWithDrops returns a client's bytes in costRounds rounds, in some of which it loses its line as it uploads.
+func trafficWithDrops(t *testing.T, seed byte, dropsEvery uint64) (sent, received int64) {
+	factored.simulate(t, period, seed, func(w *testFederation) {
+		w.addOtherPosts(200)
+		w.do(func() { w.rotates = true })
+		w.run()
+		w.until(10, 0.2)
+		before := w.client.Status()
+		for round := uint64(10); round < 10+costRounds; round++ {
+			if round%dropsEvery == 0 {
+				w.set(serverBehaviour{hangsUpInBody: true}, everyone...)
+				w.await(w.ctx, func() bool { return len(w.uploads[round]) > 0 })
+				w.set(serverBehaviour{dead: true}, everyone...)
+				w.until(round, 1)
+				w.set(serverBehaviour{}, everyone...)
+			}
+			w.until(round+1, 0.2)
+		}
+		after := w.client.Status()
+		w.stop()
+		sent, received = after.Sent-before.Sent, after.Received-before.Received
+	})
+	return sent, received
 }
 
 func TestARestartFetchesOnlyKeysThatItLacks(t *testing.T) {

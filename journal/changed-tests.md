@@ -215,7 +215,7 @@ The author of [that change](bugs/bug-1030-feigned-queue.md) wrote this list.
 
 | test | change |
 | --- | --- |
-| Every test of `client` in virtual time | Its folder has a confirmed number, as `Join` leaves it, where it was as `Create` leaves it. A client with no number now asks three servers in round 2, which broke exact counts of handshakes. It also shifts the seeded draws: `TestServersThatHangUpAreNotBuriedInHandshakes` then counted up to 71 for a limit of 48, and a case of `TestCensorsThatReadLateCostNoRound` missed the round in which its table grows. So those two rest on their seeds. `TestLiarsCannotGiveANewcomerAFalseNumber` has the client with no number |
+| Every test of `client` in virtual time | Its folder has a confirmed number, as `Join` leaves it, where it was as `Create` leaves it. A client with no number now asks three servers in round 2, which broke exact counts of handshakes. It also shifts the seeded draws: `TestServersThatHangUpAreNotBuriedInHandshakes` then counted up to 71 for a limit of 48, and a case of `TestCensorsThatReadLateCostNoRound` missed the round in which its table grows. The causes are [bug 1390](bugs/bug-1390-climbing-back.md) and [a case of `kept-out`](bugs/bug-30-kept-out.md#when-a-quiet-table-grows). `TestLiarsCannotGiveANewcomerAFalseNumber` has the client with no number |
 | `TestTrapWholeTablesKeepTheirOwnTimes` | Its rounds abort, since a client that deals after a published round now has a head start. It demands the same times |
 | `TestCensorsThatReadLateCostNoRoundWheneverTheyRead` | The first round has lost its mark. A new case, after an aborted round, has it |
 | `TestALiarCannotHaveOneCopyFoundAgainAndAgain` | Its Statuses call the client enrolled, where they left that out |
@@ -241,3 +241,7 @@ A model that wrote none of them read every changed line of a test, checker or ma
 | The front's list of checks lost the row for `sendStatus` | That function is now `noteStatus`. The search no longer finds the condition, and the check of a client's standing keeps its row |
 
 Nobody has read this later change. `TestAFailedOverwriteOfAKeyIsReported` limits the size of every file that its process writes. With the whole package in one process, the log of `go test` was over that limit, and the package failed. The limit now lies about 16 MiB beyond that log.
+
+## The change with bug 1390
+
+`TestWhatARoundCostsAClient` judged a client that drops out by one seed, whose draws the fix shifted. It now takes [the mean of eight](bugs/bug-1390-climbing-back.md), against the same limits. That leaves 42 bytes of room, where the one seed left 66.

@@ -53,6 +53,5 @@ After their fixes, three of those that run in virtual time each passed 20 times 
 - A host that becomes crowded in the middle of a drill can still fail it. We did not excuse such runs, or play them again.
 - `TestSixSoundServersGoOnWithinTwoPeriodsOfTheWord` allows 4 s of real time. It failed once on four shared cores, under forced pauses of up to 3.5 s. It needs a virtual clock.
   `TestRoundsComeAgainAfterThreeClocksJumpedAhead` failed in that run too, when its log stood still for about 30 s. Want of CPU is inferred: each passed twice with the same pauses on free cores.
-- Two tests of the client [rest on their seeds](changed-tests.md#the-changes-with-bugs-1220-to-1224). With other draws, one counted 71 handshakes for a limit of 48, and a client missed a round in the other. Nobody has looked for the causes.
 - *floods* keeps [a limit that leaves no room](flaky-tests.md#drills).
 - The step `mutate` still gives a test five runs in which to fail. It prints `UNSTEADY` for each that needs a second, so that those can be mended and the repeats removed.

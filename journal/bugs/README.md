@@ -420,3 +420,4 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1226](bug-1226-visitor-away-after-wrong-clocks.md) | After the servers' clocks were put right, visitors stayed away until the false date |
 | [1248](bug-1248-init-cut-short.md) | `init` could not be repeated after a kill, and two at once spoiled each other |
 | [1285](bug-1285-busy-past-the-deadline.md) | A stall of one second left clients out of a published round |
+| [1390](bug-1390-climbing-back.md) | A client shook hands twice with servers that had hung up on it |

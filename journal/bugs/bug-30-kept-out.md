@@ -73,6 +73,13 @@ That also leaves a dealing just after an aborted round or a denial, and a line t
 Up to a quarter of a crowd that comes back from an outage can now deal early together. That was not measured.
 A head start costs no bytes, unless receipts are late. The second upload then comes as soon as for a client that drew the end of the spread.
 
+### When a quiet table grows
+
+One case of `TestCensorsThatReadLateCostNoRound` passed only by its seed. At 512 kbit/s, 8 of 12 seeds missed the round in which the table grew to 1,000. A small body fits in the kernel's buffer, so the client had never seen its speed. That takes `--quiet-capacity`: otherwise a client's first body is large, and deals.
+
+We tried a head start for every large body on a line that has not been measured. No round was then missed, in 72 runs. We did not keep it. After a quiet spell that is the whole crowd, which would begin its large uploads within half a second, just as news breaks.
+That risks thin rounds with no liar at all, and we could not measure it at full size. `TestCensorsThatReadLateCostNoRoundWhenAQuietTableGrows` is marked.
+
 ## Cost
 
 See bug 29. Besides:
