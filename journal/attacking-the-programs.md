@@ -1,7 +1,7 @@
 # Attacking the real programs
 
 **Result.** No log, metric, status or folder had a client's address, or anything that tells one member's post from an empty claim. Roots were erased on time.
-A stolen front's file gave what [the threat model](../docs/threat-model.md#a-stolen-front) says. One sealing key outlasts its round, which is [the limit](../docs/known-issues.md#limits) `first-key`.
+A stolen front's file gave what [the threat model](../docs/threat-model.md#a-stolen-front) says. One sealing key outlasts its round, which is [the known issue](../docs/known-issues.md#known-issues) `first-key`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Who can still abort rounds or thin the crowd
 
-**Result: within the budget of two faulty servers, one bug still lets attackers abort rounds at will, and it takes a real flood.** Filling seats does so too, and is listed as a limit.
+**Result: within the budget of two faulty servers, two bugs still let members abort rounds at will: a real flood, and filling the seats.** Neither has a fix or a proof, so both are known issues.
 This goes through each such entry in the list of bugs that was made at 77fa7de7. It was made by reading the tests and the marks.
 
 | entry | faults | state | evidence |
@@ -11,16 +11,19 @@ This goes through each such entry in the list of bugs that was made at 77fa7de7.
 | `long-silence` | two liars | aborts no round with factored tables. Its cause is [unknown](bugs/bug-105-short-silence.md) | `TestASlowLogCostsNoRoundUnlessClientsWereKeptOut` |
 | `kept-out` | two liars | [see its file](bugs/bug-30-kept-out.md) | `TestCensorsThatReadLateCostNoRound` |
 | `unnoticed-loss` | three | one broken link is mended. For two, [no rule can do it](bugs/bug-212-unnoticed-loss.md#what-is-left), but a tunnel could | `TestCensorsGainNothingByAServerThatIsCutOffFromAnEntry` |
-| `broken-link` | three | mended for a member at one liar. Open for one who uploads at both liars and the entry beyond the link | `TestABrokenLinkDoesNotLetLiarsAbortARound` |
-| a growing crowd | three, or the network | open beside a server that can open no packet | `TestACrowdThatGrowsSlowlyDoesNotPointToAnOldPostsSender` counts the suspects |
+| `broken-link` | three | mended for a member at one liar. [Open](bugs/bug-211-broken-link.md) for one who uploads at both liars and the entry beyond the link | `TestABrokenLinkDoesNotLetLiarsAbortARound` |
+| a growing crowd | three, or the network | [open](bugs/bug-225-growing-crowd.md) beside a server that can open no packet | `TestACrowdThatGrowsSlowlyDoesNotPointToAnOldPostsSender` counts the suspects |
 | feigned and unseen queues | members; overload | [narrowed](bugs/bug-1030-feigned-queue.md), and open | `round/heldup_test.go` |
 | slow clients, and cut ports | the network | [no fix](bugs/bug-103-thin-by-steps.md#what-no-rule-can-do): they look like clients who left | `TestAFallenCrowdIsNotPublished` |
 | members who leave together | a quarter of the crowd | no fix, see below. Three rounds in 21 | `TestMembersWhoComeAndGoAbortThreeRoundsIn21` |
-| members who fill seats | members | see below | `TestTrapAFullFrontKeepsAServerFromVouchingButStrangersFillNone` |
+| members who fill seats | members | [open](bugs/bug-1370-full-seats.md), see below | `TestMembersWhoHoldEverySeatAndSendNothingAbortNoRound` |
+| members who use up the allowance | 131,072 members | [not mended](bugs/bug-721-batchless-rosters.md). That is more members than the promises are for | `TestTrapAnEntryThatWasHeldBackDoesNotVouch` |
+| a very slow link | two liars, and that link | [open](bugs/bug-1371-slow-link.md). No round comes out | `TestAVerySlowLinkBesideTwoLiarsStopsNoRound` |
+| shares asked again | two liars | [open](bugs/bug-1374-repeated-shares.md). It costs CPU, and no abort has been shown | `TestTwoPeersWhoAskAgainInTurnLeaveAServerHalfOfItsTime` |
 | a member and a liar delay the close | one liar, one member | late, and neither thin nor aborted. [Open](bugs/bug-1261-slow-close.md) | `TestLiarsAndMembersCannotAbortARoundByWhoIsAbsent` |
 | floods of posts | members | late, and neither thin nor aborted. [Blame would name honest senders](bugs/bug-35-whole-jam.md#why-the-jammers-are-not-searched-for) | |
 | `short-of-cpu`, `slow-recovery` | overload | [eased](bugs/bug-660-short-of-cpu.md), and [open](bugs/bug-894-thin-after-restart.md) | *starved, starve, starve-restart* |
-| `short-period` | two liars | [refused](bugs/bug-106-short-period.md), and not mended | `TestSprint` |
+| `short-period` | two liars | [refused](bugs/bug-106-short-period.md), and open | `TestSprint` |
 
 ## Members who leave together
 

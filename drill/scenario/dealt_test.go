@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // Every client deals in period 1. From then on three passes admit it, so two liars cannot use a
@@ -17,6 +19,17 @@ func TestABurstAtOneEntryAbortsNoRound(t *testing.T) {
 	scenario{clients: 80, periods: 2, outcomes: "published published", faults: []fault{
 		herded(1), ofLinks("", nil, slow).from(2), withhold.by(6, 7).from(2), censor.by(6, 7).from(2),
 	}}.play(t)
+}
+
+// A round trip from server 1 to two honest peers takes 2.1 s.
+func TestAVerySlowLinkBesideTwoLiarsStopsNoRound(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	knownbug.Mark(t, "slow-link")
+	slow := trouble{delay: time.Second, affects: func(l link) bool { return l.joins([]int{1}, []int{4, 5}) }}
+	t.Run("factored", scenario{clients: 4, posts: []int{1, 0}, outcomes: "published published", faults: []fault{
+		ofLinks("", nil, slow).from(2), withhold.by(6, 7).from(2), censor.by(6, 7).from(2),
+	}}.play)
 }
 
 func TestABrokenLinkBesideTwoLiarsAbortsNoRound(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/roundtest"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -312,6 +313,23 @@ func TestAShareIsSentAgainOnlyAfterARest(t *testing.T) {
 		}
 		if took := time.Since(began); took < 19*100*time.Millisecond {
 			c.t.Errorf("it was made and sent 20 times in %v", took)
+		}
+	})
+}
+
+// Sending stands for making here, since a virtual clock does not see the processor.
+func TestTwoPeersWhoAskAgainInTurnLeaveAServerHalfOfItsTime(t *testing.T) {
+	knownbug.Mark(t, "repeated-shares")
+	withCluster(t, "", wide, 7, func(c *cluster) {
+		c.finish()
+		var busy time.Duration
+		slow := roundtest.SendFunc(func(wire.Message) { time.Sleep(time.Second); busy += time.Second })
+		began := time.Now()
+		for i := range 20 {
+			c.managers[1].HandleRequest(c.t.Context(), 6+i%2, &wire.WantProducts{Round: number, First: 1, Count: 1}, slow)
+		}
+		if took := time.Since(began); busy > took*2/3 {
+			c.t.Errorf("repeats took %v of %v", busy, took)
 		}
 	})
 }

@@ -1,6 +1,6 @@
 # A crowd that grows slowly points to the sender of an old post
 
-This was the known issue `growing-crowd`. It has since been [bounded](bug-338-missed-rounds.md), and the rest is a limit. This file is from before that.
+This is the known issue `growing-crowd`. It has since been [bounded](bug-338-missed-rounds.md), and the rest is open. This file is from before that.
 
 ## How it showed
 

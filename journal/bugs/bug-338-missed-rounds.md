@@ -1,6 +1,6 @@
 # A post is kept once its client has missed 20 rounds
 
-This bounds [bug 225](bug-225-growing-crowd.md). An attacker who lets clients back in one at a time has 20 rounds to do it, unless the owner sends the post all the same. The rest is a limit.
+This bounds [bug 225](bug-225-growing-crowd.md). An attacker who lets clients back in one at a time has 20 rounds to do it, unless the owner sends the post all the same. The rest is open, since 20 is a choice.
 
 ## Options
 

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/front/link"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/roundtest"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -77,6 +78,22 @@ func TestTrapAFullFrontKeepsAServerFromVouchingButStrangersFillNone(t *testing.T
 			p.wantTrouble("")
 		})
 	}
+}
+
+// Three servers that do not vouch abort a round, and nobody is excluded for holding a seat.
+func TestMembersWhoHoldEverySeatAndSendNothingAbortNoRound(t *testing.T) {
+	knownbug.Mark(t, "full-seats")
+	withPort(t, func(t *testing.T, p *testPort) {
+		const seats = 4
+		p.SetFronts(nil)
+		p.enrol(seats)
+		f := p.runFront("", seats)
+		for i := range uint32(seats) {
+			settle()
+			f.connect(i + 1)
+		}
+		p.wantTrouble("")
+	})
 }
 
 func TestTrapASickFrontKeepsAServerFromVouching(t *testing.T) {
