@@ -1,7 +1,7 @@
 # The journal
 
 Why Lanternwall is as it is, and what failed on the way. For the system as it is now, see [the protocol](../docs/protocol.md) and
-[the benchmarks](../docs/benchmarks.md). Each file here is about one decision. Single bugs have [a folder of their own](bugs/README.md).
+[the benchmarks](../docs/benchmarks.md). Each file here is about one decision. Single bugs have [a folder of their own](bugs/README.md), and [one page](outcomes.md) says what became of each since 77fa7de7.
 
 ## The story
 

@@ -4,6 +4,6 @@ It is the known issue `first-key`. Found by [the model that searched real disks]
 
 **Cause.** An era's first two rounds get their terms at once, and both name each server's first key. So that key outlasts the first round by a whole round, which may be a day.
 
-**To try.** Each server could announce two keys as an era opens. That changes the ledger's rules, and was not tried.
+**What was weighed.** [Two fixes](../attacking-the-programs.md#the-first-sealing-key). Neither was built.
 
 **Test.** `TestNoDiskOpensTheFirstDayOnceItHasEnded` is marked.
