@@ -1,5 +1,7 @@
 # A reader lost servers that moved during an outage
 
+What this left is mended by [bug 1054](bug-1054-lost-movers.md).
+
 ## How it showed
 
 A tester of [bug 257](bug-257-moves-after-an-outage.md)'s fix found it, with real programs. All seven servers stopped, and six came back at new addresses. `read --follow` went on through the seventh alone.

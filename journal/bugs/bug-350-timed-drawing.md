@@ -1,5 +1,7 @@
 # An entry could time the page's drawing
 
+What this left is mended by [bug 1223](bug-1223-ticks-had-the-posts.md).
+
 ## How it showed
 
 By reading. Each of the client's events woke the page, and only a round with a post has a receipt to show. The entry chooses when that receipt arrives, and can time what the client does next.
