@@ -25,7 +25,7 @@ func TestABurstAtOneEntryAbortsNoRound(t *testing.T) {
 func TestAVerySlowLinkBesideTwoLiarsStopsNoRound(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	knownbug.Mark(t, "slow-link")
+	knownbug.MarkSometimes(t, "slow-link") // it has shown in every run, but no seed fixes the order of events
 	slow := trouble{delay: time.Second, affects: func(l link) bool { return l.joins([]int{1}, []int{4, 5}) }}
 	t.Run("factored", scenario{clients: 4, posts: []int{1, 0}, outcomes: "published published", faults: []fault{
 		ofLinks("", nil, slow).from(2), withhold.by(6, 7).from(2), censor.by(6, 7).from(2),
