@@ -41,6 +41,7 @@ type search struct {
 	toAsk      []*peer        // in this pass
 	passes     int
 	askAt      time.Time // when to ask one more server
+	freshUntil time.Time // by then, three servers have had their turn; zero if the search is inherited
 }
 
 // textRequests are the requests for texts on one link.
@@ -51,7 +52,7 @@ type textRequests struct {
 
 // onRecord starts a search, if a link has brought a record that lacks texts.
 func (t *textFinder) onRecord(sender *Link, r *record.Record) {
-	switch s := (&search{round: r.Number, withholder: sender.peer}); {
+	switch s := (&search{round: r.Number, withholder: sender.peer, freshUntil: t.clock.after(MinAgreeing * t.shortTimeout)}); {
 	case r.Complete():
 	case len(t.searches) < maxSearches:
 		s.record, t.searches = r, append(t.searches, s)
@@ -89,6 +90,11 @@ func (t *textFinder) advance() {
 		requests.unsent = append(requests.unsent, s.round)
 		requests.deadline = t.clock.after(t.period + 4*t.longTimeout)
 	}
+}
+
+// hasFreshSearch reports whether a search that has just begun may still be waiting for an honest server.
+func (t *textFinder) hasFreshSearch() bool {
+	return slices.ContainsFunc(t.searches, func(s *search) bool { return !t.clock.due(s.freshUntil) })
 }
 
 // sendRequests sends the requests that have waited for a link to be ready.

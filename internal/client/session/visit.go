@@ -23,6 +23,7 @@ type visitor struct {
 	copies    *copyFinder
 	uploader  *uploader
 	settler   *settler
+	texts     *textFinder
 	pause     time.Duration // as in Config
 
 	pauseUntil time.Time
@@ -41,6 +42,9 @@ func (v *visitor) beginPause() { v.pauseUntil = v.clock.after(v.pause) }
 func (v *visitor) advance() {
 	if !v.isBefore(v.returnAt) {
 		v.roundEnds, v.returnAt = time.Time{}, time.Time{}
+	}
+	if v.long && v.texts.hasFreshSearch() {
+		return
 	}
 	for up := range v.uploader.pending {
 		switch r := up.round; {
