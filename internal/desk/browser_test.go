@@ -1,6 +1,9 @@
 package desk
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"slices"
 	"strings"
@@ -8,6 +11,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/lanternwall/lanternwall/internal/desk/query"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 )
@@ -34,4 +39,20 @@ func TestThePagesInABrowser(t *testing.T) {
 	look("home", f.desk.SignIn())
 	look("search", f.desk.site.URL+search)
 	look("text", f.desk.site.URL+"/text/"+key(tip), chromedp.Click(chromedp.CSS("summary")))
+}
+
+// A form on a search's page goes to that page's address, which a browser may repeat as the referrer.
+func TestLongSearchesCanBeSavedInABrowser(t *testing.T) {
+	slowtest.Mark(t)
+	f, tab := newFixture(t, "the tip"), browsertest.Open(t)
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(f.desk.site.URL)))
+	proxy.Transport = &http.Transport{DisableKeepAlives: true} // a connection's first request has the least room for headers
+	desk := httptest.NewServer(proxy)
+	defer desk.Close()
+	browsertest.Do(t, tab, chromedp.Navigate(f.desk.SignIn()))
+	for _, typed := range []string{strings.Repeat("港", 445), strings.Repeat("𠮷", 335), strings.Repeat("𠮷", query.MaxLength)} {
+		browsertest.Do(t, tab, chromedp.Navigate(desk.URL+"/search?q="+url.QueryEscape(typed)), chromedp.Click(chromedp.CSS(`button[value="save"]`)))
+		f.until("the saved search", func() bool { _, saved := f.desk.site.Notebook.Read().Searches[typed]; return saved })
+		browsertest.Do(t, tab, chromedp.WaitVisible(chromedp.CSS("#webhook")))
+	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/desk/notebook"
 	"github.com/lanternwall/lanternwall/internal/desk/query"
 	"github.com/lanternwall/lanternwall/internal/desk/site"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
@@ -188,4 +189,25 @@ func TestErasingReplacesOnlyAStoppedDesksIndex(t *testing.T) {
 	if err := Erase(dir, archive.Place{Post: 1}); err != nil {
 		t.Errorf("beside a stopped desk: %v", err)
 	}
+}
+
+func TestADeskThatLacksATextSaysSo(t *testing.T) {
+	f := newFixture(t, "other")
+	f.get("/search?q=harbour").is(200, "!lacks the text")
+	must.Get(0, f.rounds.Append(f.log.Without(f.log.Publish("the harbour tip"), "why", 1)))
+	f.publish("later")
+	lacks := func(want string) {
+		t.Helper()
+		for _, path := range []string{"/export.json", "/export.csv", "/feed.atom"} {
+			if got := f.get(path + "?q=harbour&partial").is(200).Header.Get("Lanternwall-Missing"); got != want {
+				t.Errorf("%s says that it lacks %q, want %q", path, got, want)
+			}
+		}
+	}
+	f.get("/search?q=harbour").is(200, "No post matches", "lacks the text of 1 post", `href="/round/1/post/1"`)
+	lacks("1")
+
+	must.Get(operator.Withhold(t.Context(), f.dir, archive.Place{Round: 1, Post: 1}, "no copy is left"))
+	f.until("the notice to go", func() bool { return !strings.Contains(f.get("/search?q=harbour").is(200).body, "lacks the text") })
+	lacks("")
 }

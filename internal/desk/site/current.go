@@ -3,8 +3,12 @@ package site
 import (
 	"context"
 	"net/http"
+	"slices"
+	"strconv"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/desk/index"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
@@ -45,6 +49,25 @@ func (s *Site) CheckCurrent(ctx context.Context) error {
 	indexed, _, err := s.Index.Next(ctx)
 	if err == nil && (!known || indexed < rounds) {
 		return errBehind
+	}
+	return err
+}
+
+// missing returns the places of the texts that the index lacks, but for those that this desk withholds.
+func (s *Site) missing(indexed index.Extent) index.Places {
+	withheld := s.Archive.Withheld()
+	return slices.DeleteFunc(slices.Clone(indexed.Gaps), func(p archive.Place) bool { _, ours := withheld[p]; return ours })
+}
+
+// prepareSearch readies the answer to a program's search. Missing texts are no reason to refuse
+// one, since they may never come.
+func (s *Site) prepareSearch(w http.ResponseWriter, r *http.Request) error {
+	if err := s.awaitCurrent(r); err != nil {
+		return err
+	}
+	indexed, err := s.Index.Extent(r.Context())
+	if missing := s.missing(indexed); len(missing) > 0 {
+		w.Header().Set("Lanternwall-Missing", strconv.Itoa(len(missing)))
 	}
 	return err
 }

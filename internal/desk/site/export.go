@@ -35,7 +35,7 @@ func (s server) export(format exportFormat) func(http.ResponseWriter, *http.Requ
 		starred := r.URL.Query().Has("starred")
 		if starred {
 			posts, err = s.lookUp(r.Context(), s.marked(isKept)...)
-		} else if err = s.awaitCurrent(r); err == nil {
+		} else if err = s.prepareSearch(w, r); err == nil {
 			posts, err = s.Find(r.Context(), typed(r), index.Search{Limit: exportBatch})
 		}
 		if err != nil {

@@ -15,7 +15,7 @@ const postsPerFeed = 200
 
 // feed has an entry for each text, so a repeat is not shown again. It has no star or note.
 func (s server) feed(w http.ResponseWriter, r *http.Request) error {
-	if err := s.awaitCurrent(r); err != nil {
+	if err := s.prepareSearch(w, r); err != nil {
 		return err
 	}
 	posts, before, err := s.findPage(r, postsPerFeed)

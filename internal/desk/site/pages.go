@@ -56,7 +56,8 @@ type page struct {
 	Indexed, Copied uint64 // how many rounds
 	Closed          time.Time
 	Overdue         bool
-	Seen            sight // what "Mark as read" covers
+	Missing         index.Places // the posts whose texts no search finds
+	Seen            sight        // what "Mark as read" covers
 
 	Posts  []Post
 	Empty  string // what to say if there are none
@@ -170,6 +171,7 @@ func (s server) search(r *http.Request, p *page) error {
 	if first := r.URL.Query(); first.Has("before") { // a later page shows nothing that has come since the first
 		p.Seen = sight{cmp.Or(first.Get("seen"), "0"), first.Get("gaps")}
 	}
+	p.Missing = s.missing(indexed)
 	posts, before, err := s.findPage(r, postsPerPage)
 	if err != nil {
 		return err

@@ -65,7 +65,7 @@ func (s *Site) Handler(proofs http.Handler, log *slog.Logger) http.Handler {
 		h := w.Header()
 		h.Set("Content-Security-Policy", contentPolicy)
 		h.Set("X-Content-Type-Options", "nosniff")
-		h.Set("Referrer-Policy", "same-origin") // with none, a form would not name its origin
+		h.Set("Referrer-Policy", "strict-origin") // with none, a form would not name its origin; with more, a long search would not fit
 		h.Set("Cross-Origin-Opener-Policy", "same-origin")
 		h.Set("Cross-Origin-Resource-Policy", "same-origin")
 		h.Set("Cache-Control", "no-store")
