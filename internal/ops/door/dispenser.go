@@ -112,7 +112,7 @@ func (d *dispenser) take(wanted int) (invitations []*federation.Invitation, why 
 		return nil, outOfOrder
 	}
 	t := d.tally.at(time.Now())
-	allowed := min(wanted, d.limit-t.Today)
+	allowed := min(wanted, d.limit-t.used())
 	stocks := d.openStocks(t)
 	defer closeAll(stocks)
 	why = outOfStock
@@ -141,7 +141,7 @@ func (d *dispenser) take(wanted int) (invitations []*federation.Invitation, why 
 	}
 	if !d.inPlace() {
 		return nil, outOfOrder
-	} else if t.Today >= d.limit {
+	} else if t.used() >= d.limit {
 		return invitations, limitReached
 	}
 	return invitations, why
@@ -214,7 +214,7 @@ func (d *dispenser) counts() (inStock, givenToday int) {
 		inStock += s.count - t.Given[s.id]
 		t.Given[s.id] = s.count // a second copy of it adds none
 	}
-	return inStock, t.Today
+	return inStock, t.used()
 }
 
 // warn logs a message at most once an hour. A line for each visitor would be a record of when they came.

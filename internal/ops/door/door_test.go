@@ -368,3 +368,35 @@ func TestAClockThatGoesBackAndReturnsKeepsTheDaysCount(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatGoesAheadAndReturnsKeepsTheDaysCount(t *testing.T) {
+	for _, ahead := range [][]int{{1}, {400}, {5, 6}} { // days
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, 3)
+			f.stock(1, 10)
+			f.gives(2)
+			for _, days := range ahead {
+				must.Get(0, must.Get(loadTally(f.dir)).at(time.Now().AddDate(0, 0, days)).save(f.dir))
+			}
+			f.restart()
+			f.gives(1)
+			f.refuses(429, "today")
+			time.Sleep(48 * time.Hour)
+			f.gives(3)
+		})
+	}
+}
+
+// Yesterday's count must not shut the door for today.
+func TestAClockThatStepsBackOverMidnightCostsTheNewDayNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.stock(1, 10)
+		f.gives(3)
+		must.Get(0, f.dispenser.tally.at(time.Now().AddDate(0, 0, 1)).save(f.dir))
+		f.restart()
+		f.refuses(429, "today")
+		time.Sleep(24 * time.Hour)
+		f.gives(3)
+	})
+}

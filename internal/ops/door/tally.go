@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
@@ -14,6 +15,7 @@ import (
 const (
 	tallyFile   = "given.json"
 	tallyFormat = "lanternwall/v1 door"
+	daysLeft    = 3 // the most that a tally keeps
 )
 
 // A tally is all that a door remembers. Its Given repeats what the zeros in each stock say, so
@@ -25,6 +27,13 @@ type tally struct {
 	Given  map[string]int `json:"given"` // how many entries of each stock, by its id
 
 	SetBackFrom string `json:"set_back_from,omitempty"` // a later day that Today counts for too
+
+	Left []dayCount `json:"left,omitempty"` // the last days that the clock has left, since it may return to one
+}
+
+type dayCount struct {
+	Day   string `json:"day"`
+	Count int    `json:"count"`
 }
 
 func loadTally(dir string) (tally, error) {
@@ -48,14 +57,28 @@ func (t tally) save(dir string) error {
 
 // at returns a copy of the tally for the day of now. A clock that is set back keeps the count, also when it returns.
 func (t tally) at(now time.Time) tally {
-	next := tally{t.Format, now.UTC().Format(time.DateOnly), t.Today, map[string]int{}, t.SetBackFrom}
+	next := tally{t.Format, now.UTC().Format(time.DateOnly), t.Today, map[string]int{}, t.SetBackFrom, t.Left}
 	maps.Copy(next.Given, t.Given)
 	if next.Day < t.Day {
 		next.SetBackFrom = max(t.SetBackFrom, t.Day)
 	} else if next.Day > t.Day && next.Day != t.SetBackFrom {
 		next.Today, next.SetBackFrom = 0, ""
+		if t.Today > 0 {
+			next.Left = slices.Concat(t.Left[max(0, len(t.Left)+1-daysLeft):], []dayCount{{t.Day, t.Today}})
+		}
 	}
 	return next
+}
+
+// used returns how much of the day's limit is used. That includes what was given before the clock jumped ahead and returned.
+func (t tally) used() int {
+	used := t.Today
+	for _, left := range t.Left {
+		if left.Day == t.Day {
+			used += left.Count
+		}
+	}
+	return used
 }
 
 func untilTomorrow(now time.Time) time.Duration {
