@@ -13,6 +13,7 @@ const (
 	refreshInterval = 10 * time.Minute // the least time between two refreshes for the same server
 	hurriedInterval = 45 * time.Second // the time between refreshes while three to six servers fail
 	refreshMinGap   = 5 * time.Second  // servers that fail together share one refresh
+	namedInterval   = 10 * time.Second // the time between refreshes while a server that was named by number fails
 )
 
 // Federation returns the federation, with the latest era and the newest addresses that the
@@ -25,8 +26,8 @@ func (r *Reader) Learn(other *federation.Federation) error { return r.directory.
 
 // url returns the base URL of a source.
 func (r *Reader) url(source int) string {
-	if r.urls != nil {
-		return r.urls[source]
+	if r.named != nil {
+		return r.named[source].url(r.Federation())
 	}
 	return r.Federation().Servers[source].URL
 }
@@ -38,7 +39,10 @@ func (r *Reader) url(source int) string {
 func (r *Reader) refreshAddresses(ctx context.Context, failed int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.urls != nil {
+	if r.named != nil {
+		if r.named[failed].server != 0 && time.Since(r.lastRefresh) >= namedInterval {
+			r.refresh(ctx)
+		}
 		return
 	}
 	r.newFailure = r.newFailure || r.answering[failed]
@@ -50,6 +54,11 @@ func (r *Reader) refreshAddresses(ctx context.Context, failed int) {
 	if time.Since(r.lastRefresh) < refreshMinGap {
 		return
 	}
+	r.refresh(ctx)
+}
+
+// refresh fetches every source's federation file in the background. The caller holds mu.
+func (r *Reader) refresh(ctx context.Context) {
 	r.lastRefresh, r.newFailure = time.Now(), false
 	for source := range r.sources {
 		if r.refreshing[source].CompareAndSwap(false, true) { // a liar can make one last for ever
@@ -65,7 +74,7 @@ func (r *Reader) refreshAddresses(ctx context.Context, failed int) {
 func (r *Reader) noteAnswer(source int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.urls == nil {
+	if r.named == nil {
 		r.answering[source] = true
 	}
 }
@@ -89,7 +98,7 @@ func (r *Reader) lookFor(ctx context.Context, source int, url string) {
 func (r *Reader) mayLookFor(source int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.urls != nil || time.Since(r.lookedFor[source]) < hurriedInterval {
+	if r.named != nil || time.Since(r.lookedFor[source]) < hurriedInterval {
 		return false
 	}
 	r.lookedFor[source] = time.Now()

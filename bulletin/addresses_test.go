@@ -206,3 +206,76 @@ func TestDrippedFilesDoNotPileUp(t *testing.T) {
 		}
 	})
 }
+
+// Servers 1 and 2 move 25 s apart, and each is away for 5 s. The reader has named them, and may ask nobody else.
+func TestAReaderFollowsTheServersThatItNamesByNumber(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTestServers(t, 3)
+		old := w.log.Federation
+		first := old.Moved(1, federationtest.Addresses{URL: "http://new1.example"})
+		both := first.Moved(2, federationtest.Addresses{URL: "http://new2.example"})
+		began, r := time.Now(), bulletin.NewReader(old.Federation, "1", "2")
+		r.Transport = transport(func(r *http.Request) (*http.Response, error) {
+			now, url := time.Since(began)/time.Second, "http://"+r.URL.Host
+			file, up := old, map[string]bool{
+				old.Server(1).URL: now < 60, both.Server(1).URL: now >= 65, old.Server(2).URL: now < 85, both.Server(2).URL: now >= 90,
+			}
+			if now >= 90 {
+				file = both
+			} else if now >= 65 {
+				file = first
+			}
+			switch isUp, isNamed := up[url]; {
+			case !isNamed:
+				t.Errorf("it asked %s", url)
+			case !isUp:
+			case r.URL.Path == "/federation.toml":
+				return respond(http.StatusOK, bytes.NewReader(file.Marshal()))
+			case now < 120:
+				return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody, Header: http.Header{"Lanternwall-Age": {"0"}}}, nil
+			default:
+				return honest(w, r)
+			}
+			return nil, errors.New("refused")
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		if _, err := r.Wait(ctx, 2); err != nil || !slices.Equal(r.Sources(), []string{"http://new1.example", "http://new2.example"}) {
+			t.Errorf("%v, from %v", err, r.Sources())
+		}
+	})
+}
+
+// Its owner chose an address, or an operator. Whoever takes that operator's seat is not to see the reader.
+func TestAReaderFollowsNeitherAURLNorASeat(t *testing.T) {
+	old := newTestServers(t, 1).log.Federation
+	r := bulletin.NewReader(old.Federation, "1", old.Server(1).URL)
+	moved := old.Moved(1, federationtest.Addresses{URL: "http://new1.example"})
+	for _, file := range []*federationtest.Federation{moved, moved.Replaced(1, 10)} {
+		if err := r.Learn(file.Federation); err != nil || !slices.Equal(r.Sources(), []string{"http://new1.example", old.Server(1).URL}) {
+			t.Errorf("in era %d: %v, from %v", file.Era(), err, r.Sources())
+		}
+	}
+}
+
+func TestAReaderOfNamedSourcesSeldomAsksForMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fed := newTestServers(t, 1).log.Federation.Federation
+		for source, want := range map[string]int32{"1": 6, fed.Server(1).URL: 0} {
+			var asked atomic.Int32
+			r := bulletin.NewReader(fed, source)
+			r.Transport = transport(func(r *http.Request) (*http.Response, error) {
+				if r.URL.Path == "/federation.toml" {
+					asked.Add(1)
+				}
+				return nil, errors.New("refused")
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), 59*time.Second)
+			r.Wait(ctx, 1)
+			cancel()
+			if synctest.Wait(); asked.Load() != want {
+				t.Errorf("it asked %s %d times, want %d", source, asked.Load(), want)
+			}
+		}
+	})
+}

@@ -20,7 +20,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,14 +68,14 @@ type Reader struct {
 	OnError func(url string, err error)
 
 	directory *federation.Directory
-	urls      []string     // nil for the federation's own
-	sources   int          // how many servers or mirrors it reads from
-	maxFaulty int          // how many of the sources it can do without
-	preferred atomic.Int32 // index of the last source that served a round
-	forked    atomic.Bool  // a source has served a federation file that contradicts ours
-	pauses    sync.Map     // a pause, by base URL
+	named     []*namedSource // nil for the federation's own
+	sources   int            // how many servers or mirrors it reads from
+	maxFaulty int            // how many of the sources it can do without
+	preferred atomic.Int32   // index of the last source that served a round
+	forked    atomic.Bool    // a source has served a federation file that contradicts ours
+	pauses    sync.Map       // a pause, by base URL
 
-	refreshing [federation.Size]atomic.Bool // each server's file is being fetched in the background
+	refreshing []atomic.Bool // each source's file is being fetched in the background
 
 	mu           sync.Mutex
 	lastRefresh  time.Time
@@ -88,17 +87,19 @@ type Reader struct {
 }
 
 // NewReader returns a Reader of all the federation's servers or, if any are
-// given, of only the servers or mirrors at these base URLs. Without URLs, the Reader follows
-// servers that move, while it waits for rounds. Either way it follows the federation from era to
+// given, of only the servers or mirrors at these base URLs. A server's number, like "3", may stand
+// for its URL. While it waits for rounds, the Reader follows servers that move, unless they were named
+// by URL. It hears of a move only from its own sources. It always follows the federation from era to
 // era: see [Reader.Federation].
 func NewReader(fed *federation.Federation, urls ...string) *Reader {
 	r := &Reader{directory: federation.NewDirectory(fed), sources: len(urls)}
 	for _, url := range urls {
-		r.urls = append(r.urls, strings.TrimSuffix(url, "/"))
+		r.named = append(r.named, nameSource(fed, url))
 	}
 	if len(urls) == 0 {
 		r.sources, r.maxFaulty = federation.Size, federation.Faulty
 	}
+	r.refreshing = make([]atomic.Bool, r.sources)
 	r.preferred.Store(rand.Int32N(int32(r.sources)))
 	return r
 }

@@ -3,6 +3,7 @@ package bulletin
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/sys/retryafter"
@@ -26,6 +27,11 @@ func (r *Reader) notePause(base string, header http.Header, refusal error) error
 	}
 	refusal = fmt.Errorf("%w, and asks for a pause of %v", refusal, wait.Round(time.Second))
 	r.pauses.Store(base, pause{time.Now().Add(wait), refusal})
+	for base := range r.pauses.Range {
+		if !slices.Contains(r.Sources(), base.(string)) { // a liar can announce any number of addresses
+			r.pauses.Delete(base)
+		}
+	}
 	return refusal
 }
 

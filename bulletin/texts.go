@@ -56,7 +56,7 @@ func (r *Reader) fillTexts(ctx context.Context, first result, wait bool) (*recor
 		case <-time.After(hedgeDelay):
 		case a := <-results:
 			replies[a.source] = a.err
-			if wait && r.urls != nil && errors.Is(a.err, errBehind) {
+			if wait && r.named != nil && errors.Is(a.err, errBehind) {
 				// It has no text to give. Two mirrors that name each other would both wait for good.
 				replies[a.source] = ErrNotPublished
 			}

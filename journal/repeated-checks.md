@@ -399,7 +399,7 @@ A model that wrote none of the code judged three runs with new seeds, without li
 It left these leads.
 
 - From reading: after three servers are rebuilt at once, a visitor may seal its only header to their lost keys. See [bug 1222](bugs/bug-1222-false-first-number.md).
-- From reading: a desk whose requests take over 4 s may never call itself current. One that lacks a text may export with no notice.
+- From reading: a desk whose requests take over 4 s may never call itself current. One that lacked a text exported with no notice, which was [bug 1342](bugs/bug-1342-desk-lacks-texts.md).
 
 ## At 6a51bb91
 
@@ -422,10 +422,10 @@ The testers of that commit, and of the fixes after it, left these leads.
 - Seen once: after a failed sync, `front add` left the front listed, with no file. A front on a retired server's port holds callers for 15 s.
 - From reading: members who wait in the kernel through a change of era count as held up.
 - Seen once: a client was left out beside one liar and a wiped server. The drill's liar still signed with a former colluder's key, and named every third client in that server's empty rosters. The client's number was a multiple of three, so that run had three faulty servers. That is from reading.
-- From reading: a door's clock that jumps a day forward and returns gives that day a second limit.
-- From reading: a liar that keeps announcing new URLs may grow a reader's log, and its map of reported errors.
-- From reading: in long rounds, one failed write can show a post that never left as too late to cancel. A visit's end may cut short a search for withheld texts.
-- From reading: the desk shows no notice when its index lacks texts. A saved search of about 450 Chinese characters may get status 431.
+- A door's clock that jumped a day forward and returned gave that day a second limit. That was [bug 1343](bugs/bug-1343-door-clock-ahead.md).
+- A liar that kept announcing new URLs grew a reader's log and memory. That was [bug 1344](bugs/bug-1344-endless-moves.md).
+- In long rounds, one failed write showed a post as too late to cancel, and a visit's end cut short a search for texts. Those were bugs [1340](bugs/bug-1340-failed-write-too-late.md) and [1341](bugs/bug-1341-visit-ends-search.md).
+- The desk had no notice of missing texts, and a long search could get status 431. Those were bugs [1342](bugs/bug-1342-desk-lacks-texts.md) and [1345](bugs/bug-1345-long-search.md).
 
 ## What the fixes from 6a51bb91 to 196b8b55 cost together
 

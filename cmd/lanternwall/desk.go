@@ -56,7 +56,7 @@ what they look for. It prints a sign-in address, and lets in only those who have
 		if !local && !strings.HasPrefix(o.URL, "https:") {
 			log.Warn("the token and the searches cross the network unencrypted: use a VPN, or a proxy with HTTPS")
 		}
-		reader.OnError = cli.RateLimitErrors(func(url string, err error) { log.Warn("a server failed; still trying", "server", url, "error", err) })
+		reader.OnError = cli.RateLimitErrors(reader, func(url string, err error) { log.Warn("a server failed; still trying", "server", url, "error", err) })
 		fmt.Fprintf(cmd.OutOrStdout(), "The desk for %q is open. Sign in here, and share this only with your newsroom:\n\n  %s\n\n", fed.Name, d.SignIn())
 		return d.Run(cmd.Context(), reader, log)
 	}

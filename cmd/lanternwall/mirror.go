@@ -51,7 +51,7 @@ feed, API and transparency log as a server. It needs no key and nobody's permiss
 		if site.Contact == "" && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 			return errors.New("a public mirror must say where to report an unlawful post: give an address with --contact")
 		}
-		reader.OnError = cli.RateLimitErrors(func(url string, err error) { log.Warn("a server failed; still trying", "server", url, "error", err) })
+		reader.OnError = cli.RateLimitErrors(reader, func(url string, err error) { log.Warn("a server failed; still trying", "server", url, "error", err) })
 		fmt.Fprintf(cmd.OutOrStdout(), "Mirroring %q at http://%s/\n", fed.Name, listener.Addr())
 		return m.Run(cmd.Context(), reader, listener, log)
 	}

@@ -416,7 +416,13 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1247](bug-1247-web-memory-again.md) | A full web port still takes over 100 MB (open) |
 | [1282](bug-1282-early-outage.md) | An outage early in a round of 31 to 60 s left clients out |
 | [1283](bug-1283-dripped-files.md) | Dripped federation files piled up in a mirror |
-| [1284](bug-1284-named-servers-that-move.md) | The guide said that a reader of named servers follows their moves |
+| [1284](bug-1284-named-servers-that-move.md) | A reader did not follow the moves of servers that it named |
+| [1340](bug-1340-failed-write-too-late.md) | In long rounds, one failed write made a post too late to cancel |
+| [1341](bug-1341-visit-ends-search.md) | A visit's end cut short the search for a withheld text |
+| [1342](bug-1342-desk-lacks-texts.md) | The desk did not say that it lacked texts |
+| [1343](bug-1343-door-clock-ahead.md) | A clock that jumped ahead and returned gave the door's day a second limit |
+| [1344](bug-1344-endless-moves.md) | A liar that kept announcing new URLs grew a reader's log and memory |
+| [1345](bug-1345-long-search.md) | The desk refused the forms of a long search with status 431 |
 | [1226](bug-1226-visitor-away-after-wrong-clocks.md) | After the servers' clocks were put right, visitors stayed away until the false date |
 | [1248](bug-1248-init-cut-short.md) | `init` could not be repeated after a kill, and two at once spoiled each other |
 | [1285](bug-1285-busy-past-the-deadline.md) | A stall of one second left clients out of a published round |

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -48,7 +49,7 @@ a round is printed only once five co-signatures have been checked on this machin
 		}
 		// OnError is set before the first request, because Latest leaves some running.
 		var following atomic.Bool
-		warn := RateLimitErrors(func(url string, err error) {
+		warn := RateLimitErrors(reader, func(url string, err error) {
 			cmd.PrintErrf("lanternwall: %s: %s; still trying\n", url, sanitize.Text(err.Error()))
 		})
 		reader.OnError = func(url string, err error) {
@@ -141,15 +142,16 @@ func (s *BulletinFlags) explain(err error) error {
 		"check your connection, or name a server or mirror with --server", sanitize.Text(err.Error()))
 }
 
-// RateLimitErrors passes on at most one error every five minutes for each server.
-func RateLimitErrors(report func(url string, err error)) func(string, error) {
+// RateLimitErrors passes on at most one error every five minutes for each of reader's sources.
+// Addresses that have been left count together as one more, since a liar can announce any number.
+func RateLimitErrors(reader *bulletin.Reader, report func(url string, err error)) func(string, error) {
 	var mu sync.Mutex
-	reported := make(map[string]time.Time)
+	reported := make(map[int]time.Time)
 	return func(url string, err error) {
 		mu.Lock()
 		defer mu.Unlock()
-		if time.Since(reported[url]) > 5*time.Minute {
-			reported[url] = time.Now()
+		if source := slices.Index(reader.Sources(), url); time.Since(reported[source]) > 5*time.Minute {
+			reported[source] = time.Now()
 			report(url, err)
 		}
 	}
@@ -220,16 +222,14 @@ func (s *BulletinFlags) Open() (*federation.Federation, *bulletin.Reader, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	var urls []string
 	for _, server := range s.servers {
 		if n, _ := strconv.Atoi(server); 1 <= n && n <= federation.Size {
-			server = fed.Server(n).URL
+			continue
 		}
 		if u, err := url.Parse(server); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, nil, fmt.Errorf("%q is not a server: "+
 				"give a number from 1 to 7, or a URL like https://wall.example.org", server)
 		}
-		urls = append(urls, server)
 	}
-	return fed, bulletin.NewReader(fed, urls...), nil
+	return fed, bulletin.NewReader(fed, s.servers...), nil
 }
