@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 )
@@ -107,6 +108,11 @@ func TestAReaderFollowsServersThatMoveQuicklyOnceAnOutageIsOver(t *testing.T) {
 
 func TestAReaderFollowsServersThatAllMoveAsAnOutageEnds(t *testing.T) {
 	moveAfterOutage(t, 31, 32, 33, 34, 35, 36, 37)
+}
+
+func TestAReaderFollowsServersThatAllMoveDuringAnOutage(t *testing.T) {
+	knownbug.Mark(t, "all-moved")
+	moveAfterOutage(t, 1, 2, 3, 4, 5, 6, 7)
 }
 
 // moveAfterOutage has all seven down for 30 s. Each moves at the second that is given for it.

@@ -180,6 +180,9 @@ func (f *Federation) nextID(s Succession) [32]byte {
 	return sha256.Sum256(b.BytesOrPanic())
 }
 
+// NextEraFingerprint returns the [Federation.EraFingerprint] of the era that s would begin.
+func (f *Federation) NextEraFingerprint(s Succession) string { return fingerprint(f.nextID(s)) }
+
 func (f *Federation) successionMessage(s Succession) []byte {
 	id := f.nextID(s)
 	return append([]byte("lanternwall/v1 succession"), id[:]...)

@@ -237,7 +237,7 @@ A model that wrote none of them read every changed line of a test, checker or ma
 | `TestLostPacketsHoldACallerUp` is reversed, and the floor of 4,096 is gone | That is [the new rule](bugs/bug-1030-feigned-queue.md#cost) |
 | `recording.checkTexts` lets traitors read a round that is voided after its verdict | They can. Only the new cases reach that, and they demand that no such text goes again |
 | The page's tests no longer show that its list updates itself | It [no longer does](bugs/bug-1223-ticks-had-the-posts.md) |
-| `TestTheSuccessionIsOnDiskBeforeTheLogIsErased` shows that the file is written, and not that it is written first | Left as it is |
+| `TestTheSuccessionIsOnDiskBeforeTheLogIsErased` shows that the file is written, and not that it is written first | It now stops one server just before that write, and one just after the erasure. It fails if the two are swapped |
 | The front's list of checks lost the row for `sendStatus` | That function is now `noteStatus`. The search no longer finds the condition, and the check of a client's standing keeps its row |
 
 Nobody has read this later change. `TestAFailedOverwriteOfAKeyIsReported` limits the size of every file that its process writes. With the whole package in one process, the log of `go test` was over that limit, and the package failed. The limit now lies about 16 MiB beyond that log.

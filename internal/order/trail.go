@@ -208,7 +208,7 @@ func Erase(dir string) error {
 func SetAsideIn(parent string) (dirs []string, err error) {
 	files, _, err := durable.List(parent)
 	for _, f := range files {
-		if f.IsDir() && strings.HasPrefix(f.Name(), asideDir+"-") {
+		if !f.Type().IsRegular() && strings.HasPrefix(f.Name(), asideDir+"-") { // the log's folder may have been a link
 			dirs = append(dirs, filepath.Join(parent, f.Name()))
 		}
 	}

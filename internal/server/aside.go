@@ -4,11 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/server/datadir"
 	"github.com/lanternwall/lanternwall/internal/server/replica"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
 // This file compares histories for a server that has entered an era without having seen the last one end, as
@@ -36,18 +39,17 @@ func (s *seatedServer) compareWithLogsSetAside(first *ledger.Ledger) error {
 }
 
 // ledgerIn replays the log of an earlier era. It returns nil for any other folder, and for an older program's log.
-// So it does for a log that has no snapshot yet, if its era's first ledger has been erased.
+// So it does for a log that has no snapshot yet, if its era's first ledger is lost.
 func (s *seatedServer) ledgerIn(dir string) (*replica.Replica, error) {
 	era, err := datadir.EraOfLogIn(dir, s.fed)
 	if err != nil || era < 0 || era == s.fed.Era() {
 		return nil, err
 	}
 	fed := s.fed.Eras()[era]
-	app := &replayed{Replica: replica.New(fed), begun: era == 0}
-	if era == 0 {
-		first := ledger.New(fed)
+	first, err := s.firstLedgerAside(fed, filepath.Dir(dir))
+	app := &replayed{Replica: replica.New(fed), begun: first != nil}
+	if app.begun {
 		app.StartFrom(first)
-		err = s.Found(first)
 	}
 	log := order.Config{Dir: dir, ID: fed.EraID(), Self: s.self, Key: s.Key.Order, Logger: s.logger}
 	for i, card := range fed.Servers {
@@ -57,6 +59,19 @@ func (s *seatedServer) ledgerIn(dir string) (*replica.Replica, error) {
 		return nil, err
 	}
 	return app.Replica, nil
+}
+
+// firstLedgerAside returns an earlier era's first ledger, or nil if the data folder no longer has it.
+func (s *seatedServer) firstLedgerAside(era *federation.Federation, data string) (*ledger.Ledger, error) {
+	if era.Era() == 0 {
+		first := ledger.New(era)
+		return first, s.Found(first)
+	}
+	snapshot, state, err := durable.Read(datadir.SnapshotAside(data, era.Era()))
+	if state == durable.Unknown {
+		return nil, err
+	}
+	return (&eraSnapshots{fed: era}).firstLedger(snapshot), nil
 }
 
 // A replayed replica takes blocks only once it has the ledger that they follow.

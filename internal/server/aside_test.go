@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"log/slog"
 	"net"
 	"os"
@@ -12,7 +14,9 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/server/datadir"
 	"github.com/lanternwall/lanternwall/internal/server/replica"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
@@ -53,5 +57,58 @@ func TestOnlyAWholeLedgerOfAnEarlierEraIsCompared(t *testing.T) {
 		if got, err := s.ledgerIn(c.dir); (got != nil) != c.compared {
 			t.Errorf("%s: compared: %v, %v", name, got != nil, err)
 		}
+	}
+}
+
+// leftAside returns server 2 in fed's era. It was given that file by hand, when its data folder had this log and these files.
+func leftAside(t *testing.T, fed *federation.Federation, key *federation.ServerKey, moveLog func(to string) error, files map[string][]byte) *seatedServer {
+	data := t.TempDir()
+	must.Get(0, moveLog(filepath.Join(data, datadir.LogDir)))
+	for name, content := range files {
+		must.Get(0, os.WriteFile(filepath.Join(data, name), content, 0o600))
+	}
+	s := &seatedServer{fed: fed, self: 2, logger: slog.New(slog.DiscardHandler)}
+	s.Key, s.Found, s.data = key, func(*ledger.Ledger) error { return nil }, must.Get(datadir.Open(data, fed, 2, s.logger))
+	t.Cleanup(s.data.Close)
+	return s
+}
+
+// The log of era 1 has no snapshot of its own yet. The second history has lost the newsroom.
+func TestAYoungLogThatWasSetAsideIsCompared(t *testing.T) {
+	t.Parallel()
+	founding := federationtest.New(federationtest.Options{})
+	founded, key := ledger.New(founding.Federation), founding.Key(2)
+	whole := founded.Snapshot()
+	size := 0 // a ledger's snapshot begins with an era's
+	for _, err := ledger.NewEra(founding.Federation, nil); err != nil; _, err = ledger.NewEra(founding.Federation, whole[:size]) {
+		size++
+	}
+	newcomer, change := founding.Newcomer(1, federationtest.Addresses{})
+	first := founding.Succeeded(federation.Succession{Change: change, First: 10, SnapshotHash: sha256.Sum256(whole[:size])}, newcomer)
+	emptied := *founding.Federation
+	emptied.Newsrooms = nil
+	for name, move := range map[string]func(from, to string) error{"a folder": os.Rename, "a link": os.Symlink} {
+		log := newLogOf(t, first.Federation, key)
+		s := leftAside(t, first.Replaced(3, 20).Federation, key, func(to string) error { return move(log, to) },
+			map[string][]byte{"bequest-1": whole[:size]})
+		if err := s.compareWithLogsSetAside(founded); err != nil {
+			t.Errorf("%s, and one history: %v", name, err)
+		}
+		if err := s.compareWithLogsSetAside(ledger.New(&emptied)); !errors.Is(err, order.ErrForked) {
+			t.Errorf("%s, and two histories: %v", name, err)
+		}
+	}
+}
+
+// The server missed an upgrade. The second history has lost the newsroom.
+func TestAnOlderProgramsLogIsCompared(t *testing.T) {
+	knownbug.Mark(t, "old-log-uncompared")
+	founding := federationtest.New(federationtest.Options{Seed: "upgrade"})
+	s := leftAside(t, founding.Replaced(7, 10).Federation, founding.Key(2), func(to string) error { return os.Mkdir(to, 0o700) },
+		map[string][]byte{"log/0000000000000000.log": must.Get(os.ReadFile("../upgrade/testdata/segment.bin"))})
+	emptied := *founding.Federation
+	emptied.Newsrooms = nil
+	if err := s.compareWithLogsSetAside(ledger.New(&emptied)); !errors.Is(err, order.ErrForked) {
+		t.Errorf("it finds no second history: %v", err)
 	}
 }

@@ -19,6 +19,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
@@ -74,5 +76,41 @@ func TestTheSiteAnswersThroughAChangeOfEra(t *testing.T) {
 		if err := <-replies; err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// Server 1 loses its seat. Its front has nothing to wait for. On a busy machine it may miss the farewell, and shut its ports anyway.
+func TestTheFrontOfARetiredServerHoldsNoCaller(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	knownbug.MarkSometimes(t, "retired-front")
+	g, file, home := createCluster(t, federation.DefaultTables), filepath.Join(t.TempDir(), "east.front"), filepath.Join(t.TempDir(), "newcomer")
+	clients := strings.Replace(g.fed.Server(1).ClientAddress, "127.0.0.1:", "127.0.0.2:", 1)
+	must.Get(0, operator.AddFront(g.Home(1), "east", file, operator.FrontOptions{Clients: clients, Web: homedir.NoWeb}))
+	g.adjust = func(_ context.Context, _ int, config server.Config) server.Config {
+		config.WrapSubmit = func(submit func([]byte)) func([]byte) { return submit } // rounds run by the clock
+		return config
+	}
+	g.start(allServers...)
+	front := must.Get(remote.Load(file))
+	front.Logger = slog.New(slog.NewTextHandler(&g.logs[1], nil))
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { remote.Run(t.Context(), front) })
+	g.waitUntil("the front is linked", func() bool { return strings.Contains(g.logs[1].String(), "msg=linked") })
+	must.Get(0, operator.Init(home, operator.Site{Name: "Newcomer", Host: "127.0.0.1", Port: g.Addresses.Number(1, localnet.Spare)}))
+	card := must.Get(operator.Apply(io.Discard, home, g.fed, g.fed.Fingerprint()))
+	change := operator.ChangeRequest{Seat: 1, Card: filepath.Join(home, operator.CardFile), Fingerprint: card.Fingerprint()}
+	for n := 2; n <= 6; n++ {
+		g.waitUntil("a vote is cast", func() bool { _, err := operator.VoteForChange(t.Context(), g.Home(n), change); return err == nil })
+	}
+	g.waitUntil("server 1 has retired", func() bool { return strings.Contains(g.logs[1].String(), "has retired") })
+	retired := time.Now()
+	g.waitUntil("the front has shut its port", func() bool {
+		conn, err := net.Dial("tcp", clients)
+		return err != nil || conn.Close() != nil
+	})
+	if held := time.Since(retired); held > 5*time.Second {
+		t.Errorf("it held callers for %v", held)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -72,7 +74,8 @@ func TestAChangeOfEraOutlastsALockedOrFullFolder(t *testing.T) {
 	g.waitUntil("server 3's file has the new era", func() bool { return must.Get(federation.Load(file)).Era() == 1 })
 }
 
-// Server 3 cannot replace its federation's file, and its disk is put back to just after it erased the old log. So would all seven, if they were set up alike.
+// Servers 3 and 4 cannot replace their federation's file. Server 3 exits just after it has erased the old log, and server 4
+// where it would save the succession. So would all seven, if they were set up alike.
 func TestTheSuccessionIsOnDiskBeforeTheLogIsErased(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
@@ -83,17 +86,24 @@ func TestTheSuccessionIsOnDiskBeforeTheLogIsErased(t *testing.T) {
 	}
 	g.start(allServers...)
 	g.waitPublished(0, allServers...)
-	must.Get(0, os.MkdirAll(filepath.Join(g.Home(3), homedir.FederationFile+".new", "x"), 0o700))
+	g.mayEndWith = syscall.EISDIR
+	for n, file := range map[int]string{3: homedir.EraFile, 4: homedir.NextEraFile} {
+		must.Get(0, os.MkdirAll(filepath.Join(g.Home(n), homedir.FederationFile+".new", "x"), 0o700))
+		must.Get(0, os.MkdirAll(filepath.Join(g.dataDir(n), file+".new", "x"), 0o700))
+	}
 	for n := 1; n <= 5; n++ {
 		g.waitUntil("a vote is cast", func() bool {
 			_, err := operator.VoteForChange(t.Context(), g.Home(n), operator.ChangeRequest{MinCrowd: 2})
 			return err == nil
 		})
 	}
-	g.waitUntil("server 3 is in the new era", func() bool { return g.status(3).Era == 1 })
-	g.stop(3)
-	must.Get(0, os.Remove(filepath.Join(g.dataDir(3), homedir.EraFile)))
-	if era := must.Get(must.Get(homedir.Load(g.Home(3))).NewestFederation()).Era(); era != 1 {
-		t.Errorf("it would start in era %d", era)
+	for n, wantEra := range map[int]int{3: 1, 4: 0} {
+		g.waitUntil("it has left its era", func() bool { return strings.Contains(g.logs[n].String(), "cannot keep the change") })
+		g.stop(n) // which waits for the work on its data folder
+		era := must.Get(must.Get(homedir.Load(g.Home(n))).NewestFederation()).Era()
+		hasLog := len(must.Get(filepath.Glob(filepath.Join(g.dataDir(n), "log", "*.log")))) > 0
+		if era != wantEra || hasLog != (era == 0) {
+			t.Errorf("server %d would start in era %d, and has the old log: %v", n, era, hasLog)
+		}
 	}
 }

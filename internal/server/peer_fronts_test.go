@@ -1,7 +1,9 @@
 package server_test
 
 import (
+	"io"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -87,4 +89,38 @@ func TestAFrontOutlastsItsServersListOfFronts(t *testing.T) {
 	must.Get(0, os.Remove(file))
 	add()
 	g.waitUntil("it has linked with its new file", func() bool { return t.Failed() || links() > before })
+}
+
+// The front reaches its server through a relay, which stands for the server's old address.
+func TestAFrontFollowsItsFileToItsServersNewAddress(t *testing.T) {
+	slowtest.Mark(t)
+	g, file := createCluster(t, federation.DefaultTables), filepath.Join(t.TempDir(), "east.front")
+	old, peers := must.Get(net.Listen("tcp", "127.0.0.1:0")), g.fed.Server(1).PeerAddress
+	defer old.Close()
+	go func() {
+		for from, err := old.Accept(); err == nil; from, err = old.Accept() {
+			if to, err := net.Dial("tcp", peers); err != nil {
+				from.Close()
+			} else {
+				go func() { io.Copy(to, from); to.Close() }()
+				go func() { io.Copy(from, to); from.Close() }()
+			}
+		}
+	}()
+	must.Get(0, operator.AddFront(g.Home(1), "east", file, operator.FrontOptions{Server: old.Addr().String(), Clients: g.fed.Server(2).ClientAddress, Web: homedir.NoWeb}))
+	g.start(1)
+	g.waitUntil("server 1 runs", func() bool { return g.status(1).Server == 1 })
+	front := must.Get(remote.Load(file))
+	front.Logger = slog.New(slog.NewTextHandler(&g.logs[1], nil))
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { remote.Run(t.Context(), front) })
+	g.waitUntil("it has linked", func() bool { return strings.Contains(g.logs[1].String(), "msg=linked") })
+	old.Close()
+	g.stop(1)
+	moved := front.Front
+	moved.Server = peers
+	must.Get(0, moved.Save(file))
+	g.start(1)
+	g.waitUntil("it has linked at the new address", func() bool { return strings.Contains(g.logs[1].String(), "msg=linked front=east server="+peers) })
 }

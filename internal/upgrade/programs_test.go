@@ -5,6 +5,7 @@ package upgrade_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -28,6 +29,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
+	"github.com/lanternwall/lanternwall/internal/upgrade"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -379,4 +381,106 @@ func TestVotersThatMoveDoNotRunTheNewEra(t *testing.T) {
 			t.Fatal("the old program serves the new era")
 		}
 	}
+}
+
+// All seven are fenced, and none can replace its federation's file. Servers 1 and 2 are then restarted with the new program, as by systemd.
+func TestAStrandedUpgradeIsRescued(t *testing.T) {
+	slowtest.Mark(t)
+	old, current := buildReleased(t, lastRelease), localnettest.Binary(t, "lanternwall")
+	r := newRehearsal(t, federation.Factored)
+	must.Get(0, r.Start(old))
+	obstacle := func(n int) string { return filepath.Join(r.Home(n), "federation.toml.new") }
+	for n := 1; n <= federation.Size; n++ {
+		r.run(old, "status", "--home", r.Home(n))
+		must.Get(0, upgrade.Fence(filepath.Join(r.Home(n), "data")))
+		must.Get(0, os.MkdirAll(filepath.Join(obstacle(n), "x"), 0o700))
+	}
+	r.run(old, "join", "--home", r.clientHome(1), r.Invite(1).String())
+	for n := 1; n <= federation.Quorum; n++ { // `vote upgrade` would refuse these homes
+		r.run(old, "vote", "rules", "--min-crowd", strconv.Itoa(upgrade.Change(r.Federation).MinCrowd), "--home", r.Home(n))
+	}
+	var fingerprint string
+	r.await("a server exit at its fence", func() error {
+		for n := 1; n <= federation.Size; n++ {
+			logged := regexp.MustCompile(`the federation has changed.*era_fingerprint="(.*)"`).FindSubmatch(must.Get(os.ReadFile(r.Server(n).Log)))
+			if logged != nil && !r.Server(n).Running() {
+				fingerprint = string(logged[1])
+				return nil
+			}
+		}
+		return errors.New("all are running")
+	})
+	r.Stop()
+	for n := 1; n <= federation.Size; n++ { // one that was slow still has its log, and the test needs none to
+		must.Get(0, errors.Join(os.RemoveAll(obstacle(n)), os.RemoveAll(filepath.Join(r.Home(n), "data", "log"))))
+		must.Get(0, os.WriteFile(filepath.Join(r.Home(n), "data", "may-begin"), nil, 0o600))
+	}
+	for n := 1; n <= 2; n++ {
+		r.restartServer(n, current)
+		r.await("the new program run", func() error { _, err := r.status(n); return err })
+		if output, err := r.try(current, "vote", "upgrade", "--home", r.Home(n), "--stranded", fingerprint); err == nil {
+			t.Errorf("beside a running server it said %s", output)
+		}
+		r.Server(n).Stop()
+	}
+
+	sign := func(n int, args ...string) (string, error) {
+		return r.try(current, slices.Concat([]string{"vote", "upgrade", "--home", r.Home(n), "--stranded"}, args)...)
+	}
+	var signatures []string
+	var signer int
+	for n := federation.Size; n >= 1; n-- { // two may have been stopped before they had the era's end
+		if output, err := sign(n, fingerprint); err == nil {
+			signatures, signer = append(signatures, strings.Split(output, "\n")[1]), n
+		} else {
+			t.Logf("server %d: %s", n, output)
+		}
+	}
+	if len(signatures) < federation.Quorum {
+		t.Fatalf("%d servers have signed", len(signatures))
+	}
+	before, four := contents(r.Home(signer)), signatures[:4:4]
+	for want, args := range map[string][]string{
+		"does not lead to that era": append([]string{strings.Repeat("0", 64)}, four...),
+		"4 servers have signed":     {fingerprint, four[0], four[1], four[2], four[2]},
+		"signature 5 of those":      append(append([]string{fingerprint}, four...), "junk"),
+	} {
+		if output, err := sign(signer, args...); err == nil || !strings.Contains(output, want) || !maps.Equal(before, contents(r.Home(signer))) {
+			t.Errorf("want %q, and no change: %s", want, output)
+		}
+	}
+	index := filepath.Join(r.Home(signer), "data", "archive", "index")
+	whole := must.Get(os.ReadFile(index))
+	must.Get(0, os.WriteFile(index, whole[:len(whole)-1], 0o600))
+	if output, err := sign(signer, fingerprint); err == nil {
+		t.Errorf("without the era's last round it said %s", output)
+	}
+	must.Get(0, os.WriteFile(index, whole, 0o600))
+	if output, err := sign(signer, append([]string{fingerprint}, four...)...); err != nil {
+		t.Fatal(output)
+	}
+
+	must.Get(0, r.Start(current))
+	for n := 1; n <= federation.Size; n++ {
+		if s := r.awaitServing(n, current); s.EraFingerprint != fingerprint || s.Enrolled != 1 {
+			t.Errorf("server %d has the status %+v", n, s)
+		}
+	}
+}
+
+// awaitServing waits until server n serves in era 1. It gives the word to each server that waits in that era.
+func (r rehearsal) awaitServing(n int, program string) (s *health.Status) {
+	r.t.Helper()
+	r.await(fmt.Sprintf("server %d serving", n), func() (err error) {
+		for waiting := 1; waiting <= federation.Size; waiting++ {
+			if s, err := r.status(waiting); err == nil && s.Era == 1 && !s.State.TakesPart() {
+				r.try(program, "resume", fmt.Sprint(s.NextRound-1), "--home", r.Home(waiting))
+			}
+		}
+		if s, err = r.status(n); err == nil && (s.State != health.Serving || s.Era != 1) {
+			return fmt.Errorf("%+v", s)
+		}
+		return err
+	})
+	return s
 }

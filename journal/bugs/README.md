@@ -408,7 +408,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1244](bug-1244-mirror-patience.md) | A mirror gave up on its list, and was slow to ask for a text |
 | [1245](bug-1245-withhold-in-a-copy.md) | `withhold` in a copy of a home reported success |
 | [1246](bug-1246-misleading-advice.md) | `status` misled during a wait, and in a stuck round |
-| [1208](bug-1208-file-copied-in.md) | A server that was given a later federation file compared no ledgers |
+| [1208](bug-1208-file-copied-in.md) | A server that was given a later federation file compared no ledgers (an older program's log is open) |
 | [1209](bug-1209-wait-after-restart.md) | Servers wait for their operators after a plain restart (open) |
 | [1210](bug-1210-retired-erased-a-record.md) | A server that retired overwrote the last copy of a text |
 | [1260](bug-1260-dealing-burst.md) | A burst of dealings slowed the log (open) |
@@ -434,3 +434,8 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1375](bug-1375-unrecovered-post.md) | A round that cannot be read in full is published (open) |
 | [1376](bug-1376-first-key.md) | An era's first two long rounds share their sealing keys (open) |
 | [1390](bug-1390-climbing-back.md) | A client shook hands twice with servers that had hung up on it |
+| [1300](bug-1300-seated-410.md) | A server with a seat answered 410 Gone |
+| [1301](bug-1301-fronts-after-a-move.md) | Fronts kept dialling a moved server's old address |
+| [1302](bug-1302-front-without-a-file.md) | A failed `front add` left a front listed, with no file |
+| [1303](bug-1303-withhold-miscounted.md) | `withhold` said that under five servers had an old round |
+| [1304](bug-1304-retired-front.md) | A retired server's front holds callers for 15 s (open) |

@@ -10,4 +10,7 @@ We did not excuse an admission that only another server had named. A copy's entr
 
 **Cost.** Beside a liar the client follows no header, and may lose one round. Each finding uses up two honest reports, so one liar can still have one admission found three times.
 
-**Tests.** `TestALiarCannotHaveOneCopyFoundAgainAndAgain` and `TestALiarCannotChooseTheHeaderThatIsFollowed`. Both failed before the fix.
+**What is left** (`copy-found-again`). Each finding keeps the waiting posts for their owner's word, so that costs two needless questions. No rule was built. Excusing what two servers have named would end it.
+But one liar beside two honest servers sends the same three reports as two liars who announce a copy's header beside one honest server, and there the next finding is needed. Excusing what three have named leaves two findings.
+
+**Tests.** `TestALiarCannotHaveOneCopyFoundThreeTimes` is marked as expected to fail. `TestALiarCannotHaveOneCopyFoundAgainAndAgain` and `TestALiarCannotChooseTheHeaderThatIsFollowed`. Those two failed before the fix.

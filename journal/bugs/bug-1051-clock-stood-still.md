@@ -6,6 +6,10 @@
 
 **Fix.** A round counts as closed no earlier than its record says.
 
-**Cost.** With a clock that is always slow, a post that was written offline may be kept when it need not be. A clock that was fast at the writing, and has lost that lead since, still excuses the rounds of that lead. Nothing in the folder can show that.
+**Cost.** With a clock that is always slow, a post that was written offline may be kept when it need not be.
+
+**What has no fix** (`fast-at-writing`). A clock that was fast at the writing, and has lost that lead since, still excuses the rounds of that lead. The client was offline, so that clock is its only witness.
+The folder has the same bytes as if the post had really been written at that later time, and such a post must go. Only keeping every post that was written offline, after any absence of 20 rounds, would cover both.
 
 **Test.** `TestAClockThatStoodStillExcusesNoRound` failed before the fix.
+`TestAClockThatWasFastExcusesNoRound` is marked as expected to fail. It passes with a clock that is right.

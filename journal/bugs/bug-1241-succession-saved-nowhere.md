@@ -11,9 +11,13 @@ A server that cannot write that file now writes `data/next-era.toml` before it e
 **What is left.** The command cannot see a mount that only the server has, so the changelog says to run it where the server runs.
 No fence avoids this. Whatever lets the old program write `era.toml` lets it go on, and it removes the one fence that comes before the erasure.
 
-A federation that is stranded already has no rescue. Five servers could sign the succession again from `bequest-1`, but that file does not say which change carried.
-If any server had kept the first succession, a different one would be a fork. It would need the word of all seven, and was not built.
+**The rescue.** We first thought that none was safe, since `bequest-1` does not say which change carried, and another succession would be a fork.
+But the old program logs the new era's fingerprint, once it has five signatures. That is the hash of all that is signed. `vote upgrade --stranded` rebuilds the upgrade's succession from the home alone, and signs only if it has that hash.
+So it repeats a signature that five had given. With four more it writes `federation.toml`, and the home is as after any upgrade.
+
+A model that did not write the design reviewed it first. If another change had carried, a liar could hand out the upgrade's fingerprint, and three honest operators who took it would help to sign a second succession.
+So the command never prints that fingerprint, and says to take it from one's own log. The home has no other trace of the change. There is no rescue if those lines are lost, or if the change was not the upgrade's.
 
 **Cost.** A server that can write neither file waits, or exits, with its old keys still on disk.
 
-**Tests.** `TestTheFenceIsUpBeforeTheVoteAndOnlyWithIt` and `TestTheSuccessionIsOnDiskBeforeTheLogIsErased`.
+**Tests.** `TestTheFenceIsUpBeforeTheVoteAndOnlyWithIt` and `TestTheSuccessionIsOnDiskBeforeTheLogIsErased`. `TestAStrandedUpgradeIsRescued` strands the real 77fa7de7.

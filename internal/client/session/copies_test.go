@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -38,6 +39,20 @@ func TestALiarCannotHaveOneCopyFoundAgainAndAgain(t *testing.T) {
 	}
 	if len(c.found) != 2 {
 		t.Error("the copy's next admission was not found")
+	}
+}
+
+// Each of the liar's reports meets two more honest ones.
+func TestALiarCannotHaveOneCopyFoundThreeTimes(t *testing.T) {
+	knownbug.Mark(t, "copy-found-again")
+	c := &copyLog{testSession: start()}
+	for i := range 3 {
+		c.report(0, 10+uint64(i), 9)
+		c.report(1+2*i, 50, 7)
+		c.report(2+2*i, 50, 7)
+	}
+	if len(c.found) > 1 {
+		t.Errorf("the posts were kept %d times", len(c.found))
 	}
 }
 

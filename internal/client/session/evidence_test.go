@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -102,6 +103,18 @@ func TestAClockThatStoodStillExcusesNoRound(t *testing.T) {
 		if q.box.Posts()[0].Kept() != outbox.Missed {
 			t.Errorf("with the clock confirmed: %v, the post is not kept", confirmed)
 		}
+	}
+}
+
+// A post is written offline, by a clock that is 20 rounds fast. The clock is right when the client is back, 30 rounds later.
+func TestAClockThatWasFastExcusesNoRound(t *testing.T) {
+	knownbug.Mark(t, "fast-at-writing")
+	s := start()
+	q := &countingQueue{testSession: s}
+	q.box.UseRules(s.fed, 0)
+	must.Get(0, q.box.Add(1, "x", outbox.Guards{}, s.time.Wall.Add(20*period)))
+	if q.box.Count(29, true, 0, s.time.Wall.Add(30*period)); q.box.Posts()[0].Kept() != outbox.Missed {
+		t.Error("the post is not kept")
 	}
 }
 

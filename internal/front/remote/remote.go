@@ -80,9 +80,6 @@ func Run(ctx context.Context, c Config) error {
 				c.Logger.Warn("the server no longer lists this front, which will keep trying", "check",
 					"unless you have removed it, run `lanternwall front add` there, and put the new file in place of "+c.File)
 			})
-			if f, err := homedir.LoadFront(c.File); err == nil {
-				c.Front, ports.config.Front = f, f
-			}
 		case errors.Is(err, wire.ErrUnlisted):
 			return fmt.Errorf("%w: run `lanternwall front add` there, and use the new file", err)
 		case !hasLinked && errors.Is(err, wire.ErrWrongKey):
@@ -95,7 +92,11 @@ func Run(ctx context.Context, c Config) error {
 					"that the server runs, that this is its port for peers, that its firewall lets this machine in, and that no other process runs this front")
 			})
 		}
-		wait.Sleep(ctx, pause)
+		if wait.Sleep(ctx, pause) && wasAway { // it may have moved, or have given this front a new key
+			if f, err := homedir.LoadFront(c.File); err == nil {
+				c.Front, ports.config.Front = f, f
+			}
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -25,7 +26,7 @@ type FrontOptions struct{ Server, Clients, Web string }
 
 // AddFront lists a new front in a server's home, and writes the front's file.
 func AddFront(home, name, file string, o FrontOptions) error {
-	wrote := false
+	var key *homedir.FrontKey // once the file may be there
 	err := changeFronts(home, func(c homedir.Contents, list homedir.Fronts) error {
 		if self, err := c.Federation.Number(c.Key); err == nil {
 			o.Server = cmp.Or(o.Server, c.Federation.Server(self).PeerAddress)
@@ -45,15 +46,19 @@ func AddFront(home, name, file string, o FrontOptions) error {
 			return fmt.Errorf("a server may have %d fronts: remove one first", homedir.MaxFronts)
 		} else if !homedir.Missing(file) {
 			return fmt.Errorf("%s is in the way: delete it, or name another file with --out", file)
-		} else if err := f.Save(file); err != nil {
-			return err
 		}
-		list[name], wrote = homedir.FrontKey(public), true
-		return nil
+		key = new(homedir.FrontKey(public))
+		list[name] = *key
+		return f.Save(file)
 	})
-	if err != nil && wrote {
-		os.Remove(file)
+	if err == nil || key == nil {
+		return err
 	}
+	// A write can fail after it has replaced the list.
+	if list, unread := homedir.LoadFronts(filepath.Join(home, homedir.FrontsFile)); unread != nil || list[name] == *key {
+		return fmt.Errorf("%w; then see `lanternwall front list`, remove %s if it is there, delete %s, and run this again", err, name, file)
+	}
+	os.Remove(file)
 	return err
 }
 

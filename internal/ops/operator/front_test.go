@@ -12,11 +12,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/faulttest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // homeWithFront returns the home of a stopped server that lists the front east, and that front's file.
@@ -141,5 +144,36 @@ func TestRemovingAFrontInACopyOfTheHomeIsNoSuccess(t *testing.T) {
 	must.Get(0, os.WriteFile(path, []byte(settings), 0o600))
 	if said, err := RemoveFront(t.Context(), home, "east"); err == nil || !strings.Contains(err.Error(), "still has it") {
 		t.Errorf("it says %q, %v", said, err)
+	}
+}
+
+func TestNoFailedCallListsAFrontThatHasNoFile(t *testing.T) {
+	slowtest.Mark(t)
+	model, _ := homeWithFront(t)
+	faulttest.Each(t, func(t *testing.T, run faulttest.Run) {
+		home := t.TempDir()
+		must.Get(0, os.CopyFS(home, os.DirFS(model)))
+		must.Get(0, os.Chmod(filepath.Join(home, homedir.KeyFile), 0o600))
+		file := filepath.Join(home, "west.front")
+		var err error
+		run(func() { err = AddFront(home, "west", file, FrontOptions{}) })
+		_, listed := must.Get(homedir.LoadFronts(filepath.Join(home, homedir.FrontsFile)))["west"]
+		if listed == homedir.Missing(file) || err == nil && !listed {
+			t.Errorf("it is listed: %v, and its file is missing: %v, after %v", listed, homedir.Missing(file), err)
+		}
+	})
+}
+
+func TestAMoveSaysWhatItsFrontsNeed(t *testing.T) {
+	home, _ := homeWithFront(t)
+	for _, c := range []struct {
+		to   Site
+		says bool
+	}{{Site{URL: "https://elsewhere.example"}, false}, {Site{Host: "new.example", Port: 7401}, true}} {
+		var out strings.Builder
+		must.Get(0, Move(&out, home, c.to, time.Now()))
+		if strings.Contains(out.String(), "server = 'new.example:7402'") != c.says {
+			t.Errorf("after a move to %+v it says: %s", c.to, &out)
+		}
 	}
 }

@@ -53,6 +53,9 @@ func Move(out io.Writer, home string, to Site, now time.Time) error {
 	if !chosen && to.Host != from.Host && to.URL == old.URL {
 		fmt.Fprintf(out, "The bulletin stays at %s. If that has moved too, run this again with --url.\n", old.URL)
 	}
+	if peers := after.Server(n).PeerAddress; peers != old.PeerAddress && !homedir.Missing(config.Path(homedir.FrontsFile)) {
+		fmt.Fprintf(out, "Fronts do not follow. In each front's file that names %s, set server = '%s'. A running front takes that up by itself.\n", old.PeerAddress, peers)
+	}
 	return nil
 }
 

@@ -158,15 +158,15 @@ func (h archiveHome) safety(ctx context.Context) string {
 // need whole from it. It does not wait for a stopped server, which the peers can do without.
 func (h archiveHome) awaitPublished(ctx context.Context, round uint64) error {
 	for deadline := time.Now().Add(publishTimeout); ; wait.Sleep(ctx, 100*time.Millisecond) {
-		if status, err := StatusOf(ctx, h.home); err != nil || round < status.FirstUnreplicated {
-			break
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("fewer than five servers have round %d so far, and the rest may need it from this one: try again in a minute; if that is too late, stop the server, run this again, and start it",
-				round)
+		status, err := StatusOf(ctx, h.home)
+		if err != nil || round < status.FirstUnreplicated {
+			return ctx.Err()
+		} else if time.Now().After(deadline) {
+			// Its ledger may be old, so it cannot say how many have the round.
+			return fmt.Errorf("this server, whose state is %q, has not yet learnt that five servers have round %d, and the rest may need it from this one: "+
+				"try again in a minute; if that is too late, stop the server, run this again, and start it", status.State, round)
 		}
 	}
-	return ctx.Err()
 }
 
 // erase waits for the running server or mirror to act on the list. If none is running, erase acts

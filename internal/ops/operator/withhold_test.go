@@ -14,7 +14,9 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/mirror"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
 
@@ -139,5 +141,22 @@ func TestWithholdKeepsTheOtherTextsOfARecord(t *testing.T) {
 	r, _, err := archive.Peek(h.archivePath(), 0)
 	if must.Get(0, err); r.Posts[0].Withheld == nil || r.Posts[1].Text != whole.Posts[1].Text || !homedir.Missing(saved) {
 		t.Errorf("the archive has %v, and the record is gone: %v", r.Posts, homedir.Missing(saved))
+	}
+}
+
+// A moved server has every round, and an empty ledger.
+func TestWithholdOnAServerThatIsCatchingUpDoesNotCountTheOthers(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	home := t.TempDir()
+	must.Get(0, os.Rename(stoppedMirror(t).home, filepath.Join(home, homedir.DataDir)))
+	port := portOf(t, func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(health.Status{Version: 1, Home: must.Get(durable.ID(home)), State: health.CatchingUp, NextRound: 1})
+	})
+	listen := homedir.Listen{Clients: ":1", Peers: ":2", Web: ":3", Private: string(port)}
+	must.Get(0, homedir.WriteHome(home, federation.NewServerKey(), homedir.Settings{Listen: listen}))
+	_, err := Withhold(t.Context(), home, archive.Place{Post: 1}, "why")
+	if err == nil || strings.Contains(err.Error(), "fewer") || !strings.Contains(err.Error(), string(health.CatchingUp)) {
+		t.Errorf("it says: %v", err)
 	}
 }

@@ -3,11 +3,13 @@ package datadir
 import (
 	"crypto/sha256"
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
@@ -31,6 +33,29 @@ func leaveLogOf(path string, fed *federation.Federation, era int) error {
 		return order.Erase(filepath.Join(path, LogDir))
 	}
 	return order.SetAside(filepath.Join(path, LogDir))
+}
+
+// leaveSnapshots erases the snapshots of the eras before era. Beside a log that is set aside it keeps them,
+// under another name, since an era's first blocks cannot be replayed without its snapshot.
+func leaveSnapshots(path string, era int) error {
+	logs, err := order.SetAsideIn(path)
+	if err != nil {
+		return err
+	}
+	for earlier := range era {
+		snapshot := filepath.Join(path, eraSnapshotFile(earlier))
+		if len(logs) == 0 {
+			err = errors.Join(err, durable.Remove(snapshot))
+		} else if !homedir.Missing(snapshot) {
+			err = errors.Join(err, os.Rename(snapshot, SnapshotAside(path, earlier)), durable.SyncDir(path))
+		}
+	}
+	return err
+}
+
+// SnapshotAside returns where the data folder at path keeps an era's snapshot, beside the logs that it has set aside.
+func SnapshotAside(path string, era int) string {
+	return filepath.Join(path, "aside-"+eraSnapshotFile(era))
 }
 
 // eraOfLog is [EraOfLogIn] for the log of the data folder at path.

@@ -145,7 +145,10 @@ func (d *Dir) dropEmptyPermit() error {
 func roundDir(round uint64) string { return filepath.Join(roundsDir, strconv.FormatUint(round, 10)) }
 
 // EraSnapshotPath returns the path of the snapshot of the ledger from which an era starts.
-func (d *Dir) EraSnapshotPath(era int) string { return d.Path(eraSnapshotFile(era)) }
+func (d *Dir) EraSnapshotPath(era int) string { return SnapshotIn(d.path, era) }
+
+// SnapshotIn is [Dir.EraSnapshotPath] for the data folder at path.
+func SnapshotIn(path string, era int) string { return filepath.Join(path, eraSnapshotFile(era)) }
 
 func eraSnapshotFile(era int) string { return fmt.Sprint("bequest-", era) }
 
@@ -233,12 +236,11 @@ func eraseEras(path string, fed *federation.Federation, era int) error {
 		keys.Erase(math.MaxUint64, nil),
 		eraseRoots(path),
 		eraseRounds(path, math.MaxUint64, 0),
-		leaveLog(path, fed),
 	)
-	for earlier := range era {
-		err = errors.Join(err, durable.Remove(filepath.Join(path, eraSnapshotFile(earlier))))
+	if stays := leaveLog(path, fed); stays != nil { // and may yet be set aside
+		return errors.Join(err, stays)
 	}
-	return err
+	return errors.Join(err, leaveSnapshots(path, era))
 }
 
 // warn logs that a part of the folder is corrupt, once for each part.
