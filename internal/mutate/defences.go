@@ -40,7 +40,7 @@ var defences = []defence{
 		{"internal/ledger/answers.go", ".size() > federation.Faulty", ".size() >= federation.Faulty"},
 	}, schedules, "without enough passes|a claim that it did not make"},
 	{"simulation/rosters", []edit{
-		{"internal/round/close.go", "r.awaitLogged(r.Open, rosters)", ""},
+		{"internal/round/close.go", "r.awaitLogged(until, rosters)", ""},
 	}, script("TestCensorsWhoChooseTheBlocks/every_roster"), "stall: the round is published, with 7"},
 	{"simulation/confirm", []edit{
 		{"internal/server/state.go", "c.log.Confirm(ctx)", "error(nil)"},

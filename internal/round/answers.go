@@ -1,6 +1,7 @@
 package round
 
 import (
+	"context"
 	"crypto/ed25519"
 	"runtime"
 	"slices"
@@ -260,7 +261,7 @@ func (a *answers) submit(all bool) {
 }
 
 // awaitLogged waits until the ledger has every pass so far, or no use for it.
-func (a *answers) awaitLogged() {
+func (a *answers) awaitLogged(until context.Context) {
 	a.submit(true)
-	a.r.awaitLogged(a.r.Open, slices.Clone(a.unlogged))
+	a.r.awaitLogged(until, slices.Clone(a.unlogged))
 }

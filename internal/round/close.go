@@ -79,7 +79,7 @@ func (c *closing) run() {
 
 	// Beside a server that is down, two liars choose what is in each block. So what they would like
 	// to leave out goes first: every entry's rosters, and then this server's answers.
-	c.logRosters()
+	c.logRosters(r.Open)
 	longestJudging := max(period/2, minPatience)
 	forPeers := longestJudging + max(period/6, minPatience)
 	if long {
@@ -97,7 +97,8 @@ func (c *closing) run() {
 		r.awaitBlocks(secondOverdue, admissionBlocks)
 		cancel()
 	})
-	if !c.awaitJudged(max(period/4, minPatience), longestJudging) && able {
+	due := c.unjudged()
+	if !c.awaitJudged(r.Open, due, max(period/4, minPatience), longestJudging) && able {
 		able, r.troubleAt = false, r.Now()
 		r.Monitor.NotVouching(r.Number, "it could not check the batches of five servers in time")
 	}
@@ -106,7 +107,7 @@ func (c *closing) run() {
 		able = false
 		r.Monitor.NotVouching(r.Number, "the log was slow, and "+crowding)
 	}
-	r.answers.awaitLogged()
+	r.answers.awaitLogged(r.Open)
 	if leftOut := c.membersLeftOut(); able && leftOut != "" {
 		able, r.troubleAt = false, r.Now()
 		r.Monitor.NotVouching(r.Number, leftOut)
@@ -114,6 +115,9 @@ func (c *closing) run() {
 	c.vouch(&wire.Vouch{ToTheEnd: true, Able: able})
 	unvouched, stop := r.Timeout(secondOverdue, longestJudging) // a first Vouch waits for no batch
 	defer stop()
+	if able && !long && crowding != "" {
+		c.admitLateUploads(secondOverdue, due)
+	}
 
 	// Two liars need only one honest server to name another as absent, so the others' word gets time to come.
 	r.Await(unvouched, func() bool { return c.vouched.carried() || c.vouched.failed() })
@@ -126,12 +130,28 @@ func (c *closing) run() {
 	}
 }
 
+// admitLateUploads repeats the first steps, for what a swamped server and its peers have read only since. Strangers
+// can swamp a server, so the repeat is brief, and waits for no roster that was due the first time.
+func (c *closing) admitLateUploads(until context.Context, wereDue []*batchState) {
+	c.logRosters(until)
+	waited := map[*batchState]bool{}
+	for _, b := range wereDue {
+		waited[b] = true
+	}
+	late := slices.DeleteFunc(c.unjudged(), func(b *batchState) bool { return waited[b] })
+	if len(late) > 0 {
+		patience := max(c.r.Federation.Pace()/8, minPatience)
+		c.awaitJudged(until, late, patience, patience)
+	}
+	c.r.answers.awaitLogged(until)
+}
+
 // logRosters returns once the ledger has the rosters of all that this server, and each peer that replies, has taken.
-func (c *closing) logRosters() {
+func (c *closing) logRosters(until context.Context) {
 	r := c.r
 	r.entry.packAll()
 	rosters := slices.Clone(r.entry.unlogged)
-	ctx, cancel := r.Timeout(r.Open, minPatience)
+	ctx, cancel := r.Timeout(until, minPatience)
 	defer cancel()
 	var requests task.Group
 	for _, from := range r.Others {
@@ -153,20 +173,25 @@ func (c *closing) logRosters() {
 		})
 	}
 	r.Join(&requests)
-	r.awaitLogged(r.Open, rosters)
+	r.awaitLogged(until, rosters)
 }
 
-// awaitJudged waits until this server has judged all that is pending in the rosters so far. Two entries may lie, so
-// it waits only so long for the last two. It reports whether no more than those are lacking.
-func (c *closing) awaitJudged(forLastTwo, longest time.Duration) bool {
-	r, began := c.r, c.r.Now()
+// unjudged returns the batches in the ledger that may yet need judging.
+func (c *closing) unjudged() []*batchState {
+	r := c.r
 	for _, view := range r.ledgerRounds() {
 		if view.Number == r.Number && r.Open.Err() == nil {
 			r.update(view) // the ledger may be a block ahead of the round
 		}
 	}
-	due := slices.Clone(r.batches.active)
-	waiting, cancel := context.WithCancel(r.Open)
+	return slices.Clone(r.batches.active)
+}
+
+// awaitJudged waits until this server has judged all that is pending in the due batches. Two entries may lie, so
+// it waits only so long for the last two. It reports whether no more than those are lacking.
+func (c *closing) awaitJudged(until context.Context, due []*batchState, forLastTwo, longest time.Duration) bool {
+	r, began := c.r, c.r.Now()
+	waiting, cancel := context.WithCancel(until)
 	defer cancel()
 	for {
 		r.bypasses.start(waiting)
@@ -174,7 +199,7 @@ func (c *closing) awaitJudged(forLastTwo, longest time.Duration) bool {
 		if lacking <= federation.Faulty {
 			limit = forLastTwo
 		}
-		if lacking == 0 && !r.bypasses.areUnderWay() || r.Since(began) >= limit || c.vouched.failed() || !r.Sleep(r.Open, Tick/4) {
+		if lacking == 0 && !r.bypasses.areUnderWay() || r.Since(began) >= limit || c.vouched.failed() || !r.Sleep(until, Tick/4) {
 			return lacking <= federation.Faulty
 		}
 	}

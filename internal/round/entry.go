@@ -22,6 +22,8 @@ const (
 	leastRosterCost = 8 << 10
 	// maxSmallRosters is how many rosters may be unlogged before the entry waits for full batches.
 	maxSmallRosters = 8
+	// packingRequests is how many of a peer's requests for unlogged rosters make the entry pack. A swamped peer asks twice.
+	packingRequests = 2
 )
 
 // An entry takes clients' uploads to one round, packs them into batches, and submits the rosters.
@@ -34,8 +36,8 @@ type entry struct {
 	unlogged []signedStatement
 	scale    int // the ledger's as the round began, so no more than any peer's at the deadline
 	packing  task.Semaphore
-	changed  task.Signal           // there may be something to pack
-	askedBy  [federation.Size]bool // the peers that have asked for the unlogged rosters
+	changed  task.Signal          // there may be something to pack
+	askedBy  [federation.Size]int // how often each peer has asked for the unlogged rosters
 
 	named, allowed int  // as in [ledger.Ledger.Allowance], but with all that the entry has queued
 	heldBack       bool // it has been out of allowance in this round
@@ -225,8 +227,8 @@ func (e *entry) pack(batches int) {
 
 // serveUnlogged sends a peer the rosters of all that the entry has taken, and that the ledger does not have.
 func (e *entry) serveUnlogged(to int, conn wire.Sender) error {
-	r, again := e.r, e.askedBy[to-1]
-	if e.askedBy[to-1] = true; !again {
+	r, again := e.r, e.askedBy[to-1] > 0
+	if e.askedBy[to-1]++; e.askedBy[to-1] <= packingRequests {
 		e.packAll()
 	}
 	for _, roster := range slices.Clone(e.unlogged) {

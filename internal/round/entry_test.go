@@ -177,8 +177,10 @@ func TestAnEntrysUnloggedRostersFitWhatAPeerTakes(t *testing.T) {
 		}
 		before, first := len(submitted[ledger.Roster](s)), len(s.request(&wire.WantUnlogged{Round: number}))
 		s.round.Queue(s.seal(newSubmission(2, 'a')))
-		if again := len(s.request(&wire.WantUnlogged{Round: number})); before != 8 || first != 9 || again != 9 || len(s.rostered(2)) != 20 {
-			s.T.Errorf("it made %d rosters, then %d for a peer, and then %d", before, first, again)
+		second := len(s.request(&wire.WantUnlogged{Round: number}))
+		s.round.Queue(s.seal(newSubmission(2, 'a')))
+		if third := len(s.request(&wire.WantUnlogged{Round: number})); before != 8 || first != 9 || second != 10 || third != 10 || len(s.rostered(2)) != 21 {
+			s.T.Errorf("it made %d rosters, then %d for a peer, then %d, and then %d", before, first, second, third)
 		}
 		began := time.Now()
 		for range 300 {
@@ -188,7 +190,7 @@ func TestAnEntrysUnloggedRostersFitWhatAPeerTakes(t *testing.T) {
 			s.T.Error("it sends them again without a limit")
 		}
 		s.log(submitted[ledger.Roster](s)[0], 1) // which makes the others void
-		if len(s.rostered(2)) != 21 {
+		if len(s.rostered(2)) != 22 {
 			s.T.Error("it does not pack again")
 		}
 	})
