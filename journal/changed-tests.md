@@ -245,3 +245,11 @@ Nobody has read this later change. `TestAFailedOverwriteOfAKeyIsReported` limits
 ## The change with bug 1390
 
 `TestWhatARoundCostsAClient` judged a client that drops out by one seed, whose draws the fix shifted. It now takes [the mean of eight](bugs/bug-1390-climbing-back.md), against the same limits. That leaves 42 bytes of room, where the one seed left 66.
+
+## The changes with bugs 894 and 1320
+
+| test | how it changed |
+| --- | --- |
+| `TestAnEntrysUnloggedRostersFitWhatAPeerTakes` | An entry now packs at a peer's second request too. The test demands that, and that it does not pack at the third |
+| `TestTrapNothingIsOpenedWithoutThreeContributions`, `TestNothingIsOpenedWithoutAClientAndThreeContributions` | They demanded `too_few` for a crowd that is large enough, which was the bug. They now demand no verdict, and still no share |
+| The simulation's checker | It expects no verdict of such a round, and lets a server log that one error there |

@@ -417,9 +417,7 @@ P17 is counted as held, though two posts never came out in one run. They were pr
 
 The testers of that commit, and of the fixes after it, left these leads.
 
-- From reading: too few contributions end a full round as `too_few`, which may use up the rule on fallen crowds.
 - Four leads about fronts and `withhold` were bugs [1301](bugs/bug-1301-fronts-after-a-move.md), [1302](bugs/bug-1302-front-without-a-file.md), [1303](bugs/bug-1303-withhold-miscounted.md) and [1304](bugs/bug-1304-retired-front.md).
-- From reading: members who wait in the kernel through a change of era count as held up.
 - Seen once: a client was left out beside one liar and a wiped server. The drill's liar still signed with a former colluder's key, and named every third client in that server's empty rosters. The client's number was a multiple of three, so that run had three faulty servers. That is from reading.
 - A door's clock that jumped a day forward and returned gave that day a second limit. That was [bug 1343](bugs/bug-1343-door-clock-ahead.md).
 - A liar that kept announcing new URLs grew a reader's log and memory. That was [bug 1344](bugs/bug-1344-endless-moves.md).

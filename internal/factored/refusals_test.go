@@ -58,14 +58,24 @@ func TestTheAuditWaitsForEveryBucket(t *testing.T) {
 
 func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
 	one, two, three := submission.Contributor(1), submission.Contributor(2), submission.Contributor(3)
-	for _, admitted := range [][]submission.Ref{{{Client: one}, {Client: two}, {Client: three}}, {{Client: one}, {Client: two}, {Client: 9}}} {
+	for _, c := range []struct {
+		admitted []submission.Ref
+		minCrowd int
+		want     record.Outcome
+		err      error
+	}{
+		{[]submission.Ref{{Client: one}, {Client: two}, {Client: three}}, 1, record.TooFew, nil},
+		{[]submission.Ref{{Client: one}, {Client: two}, {Client: 9}}, 2, record.TooFew, nil},
+		{[]submission.Ref{{Client: one}, {Client: two}, {Client: 9}}, 1, 0, ErrFewContributions},
+		{[]submission.Ref{{Client: one}, {Client: two}, {Client: three}, {Client: 9}}, 1, record.TooFew, context.Canceled}, // it goes on
+	} {
 		f := idleTable()
-		f.r.Buckets = [][]submission.Ref{admitted}
+		f.r.Buckets, f.r.Federation.MinCrowd = [][]submission.Ref{c.admitted}, c.minCrowd
 		ended, cancel := context.WithCancel(t.Context())
 		cancel() // so that any wait fails
 		f.r.Locked(func() {
-			if v, _, err := f.Audit(ended); err != nil || v.Outcome != record.TooFew {
-				t.Errorf("with %d clients: %v, %v", len(f.clients()), v.Outcome, err)
+			if v, _, err := f.Audit(ended); err != c.err || v.Outcome != c.want {
+				t.Errorf("with %v, and a minimum of %d: %v, %v", c.admitted, c.minCrowd, v.Outcome, err)
 			}
 		})
 	}

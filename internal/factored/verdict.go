@@ -2,11 +2,16 @@ package factored
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/internal/factored/tally"
 	"github.com/lanternwall/lanternwall/record"
 )
+
+// ErrFewContributions leaves a round without a verdict, so that it is given up. To call it too few would blame
+// a crowd that is large enough, and count against the rule on fallen crowds.
+var ErrFewContributions = errors.New("under three servers' contributions were admitted, so the round will be given up: check the links between the servers")
 
 // Audit opens only masked values, so a round that is given up has shown nothing of its posts.
 // The sum is the audit's coin: it gives the shifts, and five shares of it may never exist again.
@@ -29,6 +34,10 @@ func (f *Table) AuditOnly(ctx context.Context) (v record.Verdict, coin []byte, e
 func (f *Table) judge(ctx context.Context) (v record.Verdict, coin []byte, crowd *tally.Crowd, err error) {
 	r, clients := f.r, f.clients()
 	v = record.Verdict{Outcome: record.TooFew, Participants: len(clients)}
+	minCrowd := max(r.Federation.MinCrowd, 1)
+	if !r.EnoughContributions() && len(clients) >= minCrowd {
+		return record.Verdict{}, nil, nil, ErrFewContributions
+	}
 	if len(clients) == 0 || !r.EnoughContributions() {
 		return v, nil, nil, nil
 	}
@@ -45,7 +54,7 @@ func (f *Table) judge(ctx context.Context) (v record.Verdict, coin []byte, crowd
 	}
 	slices.Sort(v.Convicted)
 	v.Participants -= len(convicted)
-	if v.Participants < max(r.Federation.MinCrowd, 1) {
+	if v.Participants < minCrowd {
 		return v, nil, nil, nil // in a small crowd even the count would say too much
 	}
 	v.Outcome, v.Sum = record.Published, f.HashSum(coin)

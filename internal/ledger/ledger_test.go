@@ -404,3 +404,15 @@ func TestMotionsAreBounded(t *testing.T) {
 		w.finish(uint64(round)+2, published)
 	}
 }
+
+// An older program calls a round too few where a newer one gives no verdict.
+func TestServersThatSplitOverTooFewGiveUp(t *testing.T) {
+	for _, older := range [][]int{{1, 2, 3}, {1, 2, 3, 4}} {
+		w := openedLedger(t, federationtest.Options{}, 0)
+		w.submit(Close{Round: 2}, five...)
+		w.submit(VerdictVote{2, record.Verdict{Outcome: record.TooFew}, nil}, older...)
+		if w.submit(GiveUp{2}, five...); w.round(2).Verdict.Outcome != record.GaveUp {
+			t.Errorf("with %d older servers, the round is %v", len(older), w.round(2).Verdict.Outcome)
+		}
+	}
+}

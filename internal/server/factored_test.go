@@ -311,7 +311,8 @@ func TestTrapNothingIsOpenedWithoutThreeContributions(t *testing.T) {
 	s := g.enrol()
 	sub := s.build("among liars", nil)
 	s.receipts(s.deliver(6, sub), sub)
-	if round := g.finishRound(); round.Outcome != record.TooFew || len(g.releasers(factored.StepCoin)) > 0 {
+	g.update(func() { g.allowGiveUp = true })
+	if round := g.finishRound(); round.Outcome != record.GaveUp || len(g.releasers(factored.StepCoin)) > 0 {
 		t.Errorf("the round is %v, and %v gave shares of its coin", round.Outcome, g.releasers(factored.StepCoin))
 	}
 }

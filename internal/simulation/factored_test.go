@@ -130,6 +130,9 @@ func (k *factoredTables) expectAudit(r ledger.View, clients []*upload, isBroken 
 	contributions := slices.DeleteFunc(slices.Concat(r.Buckets...), func(ref submission.Ref) bool { return !isContributor(ref.Client) })
 	if len(contributions) <= federation.Faulty {
 		k.logf("too few contributions: round %d", r.Number)
+		if len(clients) >= max(k.fed.MinCrowd, 1) {
+			*v = record.Verdict{Outcome: record.GaveUp} // for which no server may cast a verdict
+		}
 		return e
 	}
 	if len(clients) > 0 {

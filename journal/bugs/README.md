@@ -439,3 +439,5 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1302](bug-1302-front-without-a-file.md) | A failed `front add` left a front listed, with no file |
 | [1303](bug-1303-withhold-miscounted.md) | `withhold` said that under five servers had an old round |
 | [1304](bug-1304-retired-front.md) | A retired server's front holds callers for 15 s (open) |
+| [1320](bug-1320-few-contributions.md) | A full round was called too few, and that used up the rule on fallen crowds |
+| [1321](bug-1321-held-up-by-an-era.md) | Members who waited through a change of era counted as held up |
