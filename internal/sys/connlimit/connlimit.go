@@ -59,7 +59,7 @@ const acceptsPerTurn = 16
 func (t *tracker) serve(ctx context.Context, l net.Listener, handle Handler, handlers *sync.WaitGroup) {
 	defer l.Close()
 	defer context.AfterFunc(ctx, func() { l.Close() })()
-	weight := 1
+	weight, began := 1, time.Now()
 	if chanListener, ok := l.(*ChanListener); ok {
 		weight = chanListener.Weight
 	}
@@ -72,7 +72,7 @@ func (t *tracker) serve(ctx context.Context, l net.Listener, handle Handler, han
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		context.AfterFunc(ctx, func() { conn.Close() })
-		pending := &pendingConn{conn: conn, turns: t.turns, subnet: subnetOf(conn), weight: weight, cancel: cancel}
+		pending := &pendingConn{conn: conn, turns: t.turns, subnet: subnetOf(conn), weight: weight, cancel: cancel, servedFrom: began}
 		if !t.add(pending) {
 			if cancel(); t.limits.Full != nil {
 				t.limits.Full()
@@ -122,6 +122,7 @@ type pendingConn struct {
 	evictedAt *time.Time    // when the subnet last lost one; shared likewise, and guarded by the tracker's lock
 
 	tracker    *tracker
+	servedFrom time.Time // since when its port has been served; it may have been open before
 	acceptedAt time.Time
 	waited     time.Duration // for its handler and its turn
 	turn       time.Duration // how long that took

@@ -33,6 +33,23 @@ func TestAWaitInTheKernelsQueueHoldsACallerUp(t *testing.T) {
 	}
 }
 
+// The hello is in the kernel before anybody serves the port, as at a change of era.
+func TestAWaitAtAnUnservedPortHoldsNoCallerUp(t *testing.T) {
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	near := must.Get(net.Dial("tcp", l.Addr().String()))
+	defer near.Close()
+	near.Write([]byte{0})
+	time.Sleep(200 * time.Millisecond)
+	ctx, stop := context.WithCancel(t.Context())
+	began := time.Now()
+	Serve(ctx, l, Limits{Unauthenticated: 1, Total: 1, Timeout: time.Hour}, func(ctx context.Context, _ net.Conn, _ func()) {
+		defer stop()
+		if err := AwaitTurn(ctx, Needed); err != nil || HeldUp(ctx, time.Since(began)) {
+			t.Error("it was held up for longer than the port has been served, or got no turn:", err)
+		}
+	})
+}
+
 // The caller drops them itself.
 func TestTrapLostPacketsHoldNoCallerUp(t *testing.T) {
 	near, far, ctx := acceptAfter(t, 0)

@@ -71,7 +71,8 @@ func AwaitTurn(ctx context.Context, rank Rank) error {
 			return errHungUp
 		}
 		c.hadTurn.Store(true)
-		c.waited = max(c.waited+time.Since(began), sinceLastByte(c.conn)) // which includes the kernel's own queue
+		// The kernel's own queue counts too, but not while nobody served the port, as at a change of era.
+		c.waited = max(c.waited+time.Since(began), min(sinceLastByte(c.conn), time.Since(c.servedFrom)))
 		// Everything that is ready to run goes first. That costs nothing while a core is idle.
 		runtime.Gosched()
 		return c.turns.limiter.Wait(ctx)
