@@ -193,3 +193,45 @@ func TestABriefStallAtTheUploadTimeCostsNoRound(t *testing.T) {
 		})
 	}
 }
+
+// As above, but the five stall again over the client's last try, and servers do not count the last quarter.
+func TestTwoBriefStallsCostNoRound(t *testing.T) {
+	t.Parallel()
+	for seed := range 6 * seeds() {
+		stalled := firstChoices(t, seed)
+		simulateBoth(t, period, seed, func(w *testFederation) {
+			w.run()
+			w.until(4, 0.05)
+			w.set(serverBehaviour{stalled: true}, everyone...)
+			w.until(4, 0.55)
+			w.set(serverBehaviour{}, allBut(stalled)...)
+			w.until(4, 0.75)
+			w.set(serverBehaviour{stalled: true}, everyone...)
+			w.until(4, 0.92)
+			w.set(serverBehaviour{}, allBut(stalled)...)
+			w.until(4, 1)
+			if offers, _, admitted := w.traffic(4); !admitted {
+				t.Errorf("seed %d: missed the round, with offers %v", seed, offers)
+			}
+		})
+	}
+}
+
+func TestAStallTakesThreeSeatsOfAClientUntilTheDeadline(t *testing.T) {
+	t.Parallel()
+	simulateBoth(t, period, 1, func(w *testFederation) {
+		wantOpen := func(round uint64, share float64, want int) {
+			w.until(round, share)
+			w.do(func() {
+				if w.connections != want {
+					t.Errorf("at %v of round %d it has %d connections, want %d", share, round, w.connections, want)
+				}
+			})
+		}
+		w.run()
+		w.until(4, 0.05)
+		w.set(serverBehaviour{stalled: true}, everyone...)
+		wantOpen(4, 0.7, 3)
+		wantOpen(5, 0.08, 1)
+	})
+}

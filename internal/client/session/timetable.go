@@ -1,8 +1,10 @@
 package session
 
 import (
+	"slices"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -43,6 +45,7 @@ type turn struct {
 	wasAsked bool      // whether it has the submission
 	isTaken  bool      // the server has said so, of a submission without a body
 	isRepeat bool      // the server has had an earlier turn
+	metStall bool      // it was put off by a Status that said so
 	againAt  time.Time // if it is putOff: the server has no other turn before then
 }
 
@@ -217,7 +220,7 @@ func (c *courier) proceed(d *delivery, t *turn) {
 	case t.stage == offered || !l.hasStatus():
 	case !c.mayServe(l):
 		c.putOff(d, t)
-		l.peer.busyUntil = c.clock.after(c.busyTime(d))
+		t.metStall, l.peer.busyUntil = l.status.Stalled, c.clock.after(c.busyTime(d))
 	case !c.entry.isUsable(l) || !d.maySend():
 	case len(d.submission.Body) == 0:
 		c.send(d, t)
@@ -258,6 +261,19 @@ func (c *courier) busyTime(d *delivery) time.Duration {
 		return min(untilLastTry, c.period/2)
 	}
 	return c.period / 2
+}
+
+// awaitsRecovery reports whether to keep a link that was stalled at its turn. The server will say when it recovers,
+// whereas each new dial could meet another stall. Two such links are kept, so with the entry one is to a sound server.
+func (c *courier) awaitsRecovery(d *delivery, l *Link) bool {
+	wasStalled := func(p *peer) bool {
+		t := d.turns.of(p)
+		return t.metStall && t.link.isOpen() && t.link != c.servers.entry
+	}
+	isPreferred := func(p *peer) bool {
+		return wasStalled(p) && slices.Index(c.servers.peers, p) < slices.Index(c.servers.peers, l.peer)
+	}
+	return d.maySend() && wasStalled(l.peer) && c.servers.count(isPreferred) < federation.Faulty
 }
 
 // timeLeft returns the time to the deadline, up to a pace.
