@@ -441,3 +441,4 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1304](bug-1304-retired-front.md) | A retired server's front holds callers for 15 s (open) |
 | [1320](bug-1320-few-contributions.md) | A full round was called too few, and that used up the rule on fallen crowds |
 | [1321](bug-1321-held-up-by-an-era.md) | Members who waited through a change of era counted as held up |
+| [1322](bug-1322-two-stalls.md) | Two short stalls in one round left clients out of it |

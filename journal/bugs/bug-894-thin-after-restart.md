@@ -1,6 +1,6 @@
 # Servers that were short of CPU after a restart published a thin round
 
-Open. Found by the drill *starve-restart*, on six cores beside work of idle priority. The machine's host took up to 22% of their time.
+One cause is mended, and it stays open for another. Found by the drill *starve-restart*, on six cores beside work of idle priority. The machine's host took up to 22% of their time.
 
 **How it showed.** All seven restarted, with 1.5 times their steady CPU. Two rounds aborted, and two were full but late. The next lacked 44 of 4,000 clients. No post was lost.
 
@@ -11,7 +11,7 @@ That round's terms came only one period before its deadline. Its receipts took f
 Three overloaded rounds lost 44, 34 and 1 uploads that an entry had taken. At every server that number fitted among the uploads that it read only after its first step of [Closing](../../docs/protocol/round.md#closing). No request for unlogged rosters timed out.
 In two of those rounds the servers then spent five seconds on the close, with those uploads in hand.
 
-**What was tried.** A server that was swamped at the deadline repeats the first three steps after its second Vouch, and before its vote. The branch `wip-thin` has that.
+**Fix.** A server that was swamped at the deadline repeats the first three steps after its second Vouch, and before its vote.
 
 | one run each, on half of the cores that the drill needs | taken, and lost from a round that was not stalled | the first three rounds after the two that stall |
 | --- | --- | --- |
@@ -20,8 +20,13 @@ In two of those rounds the servers then spent five seconds on the close, with th
 
 So it saves what a server has read late. But a thin round was still published: 460 clients had reached no server, and their own process ran up to 2.3 s late. The runs differ too much to credit the repeat with the quicker recovery.
 
-It is not merged. Its review found it safe for secrecy and agreement, but strangers and one liar could add 2 s and T/4 to every close. It asked for a test of a late roster from two liars, and for the drills *floods* and *treason*, which there were no cores to play.
+A hostile review found the repeat safe for secrecy and agreement, but in its first form strangers and one liar could add 2 s and T/4 to every close. Now it waits only for rosters that are new, and for T/8.
 
-**To try.** Finish that. Those who reach no server in time need [the client's part of a late close](../late-close.md) too.
+**Cost.** Strangers can make a server repeat. That takes one more request to each peer, or 2 s beside a silent one. A liar with a late roster adds T/8. The slowest close does not grow, since the wait for second Vouches ends the repeat too.
 
-**Test.** *starve-restart* has the mark `thin-after-restart` for the rule `nobody_shut_out`. Its workload and its other rules are unchanged.
+**What is left.** With the fix, on seven shared cores, *floods* and *treason* passed, and *starve-restart* lost no upload that a well server was sent in time. But its first round after the two that stall had 3,910 of 4,000.
+The other 90 had sent no well server an upload by the deadline. They need [the client's part of a late close](../late-close.md), which is not built.
+By reading, an upload is also still lost if it is read after the repeat, or if under three servers repeat. No server says when its repeat is done, so the fifth vote can also come before a late item's fifth pass. So the mark is not narrowed.
+
+**Tests.** `TestASwampedServerWaitsForAnUploadThatWasReadLate` failed before the fix. `TestTrapLiarsGainLittleFromTheRepeatedClose` and `TestTheRepeatDoesNotAddToTheSlowestClose` fail without its bounds.
+*starve-restart* has the mark `thin-after-restart` for the rule `nobody_shut_out`. Its workload and its other rules are unchanged.
