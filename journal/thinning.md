@@ -19,7 +19,7 @@ This goes through each such entry in the list of bugs that was made at 77fa7de7.
 | members who fill seats | members | [open](bugs/bug-1370-full-seats.md), see below | `TestMembersWhoHoldEverySeatAndSendNothingAbortNoRound` |
 | members who use up the allowance | 131,072 members | [not mended](bugs/bug-721-batchless-rosters.md). That is more members than the promises are for | `TestTrapAnEntryThatWasHeldBackDoesNotVouch` |
 | a very slow link | two liars, and that link | [open](bugs/bug-1371-slow-link.md). No round comes out | `TestAVerySlowLinkBesideTwoLiarsStopsNoRound` |
-| shares asked again | two liars | [open](bugs/bug-1374-repeated-shares.md). It costs CPU, and no abort has been shown | `TestTwoPeersWhoAskAgainInTurnLeaveAServerHalfOfItsTime` |
+| shares asked again | two liars | [mended](bugs/bug-1374-repeated-shares.md) | `TestTwoPeersWhoAskAgainInTurnLeaveAServerHalfOfItsTime` |
 | a member and a liar delay the close | one liar, one member | late, and neither thin nor aborted. [Open](bugs/bug-1261-slow-close.md) | `TestLiarsAndMembersCannotAbortARoundByWhoIsAbsent` |
 | floods of posts | members | late, and neither thin nor aborted. [Blame would name honest senders](bugs/bug-35-whole-jam.md#why-the-jammers-are-not-searched-for) | |
 | `short-of-cpu`, `slow-recovery` | overload | the first is [eased](bugs/bug-660-short-of-cpu.md) and open, and the second mended. See also [bug 894](bugs/bug-894-thin-after-restart.md) | *starved, starve, starve-restart* |

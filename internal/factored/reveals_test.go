@@ -13,7 +13,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/roundtest"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -319,7 +318,6 @@ func TestAShareIsSentAgainOnlyAfterARest(t *testing.T) {
 
 // Sending stands for making here, since a virtual clock does not see the processor.
 func TestTwoPeersWhoAskAgainInTurnLeaveAServerHalfOfItsTime(t *testing.T) {
-	knownbug.Mark(t, "repeated-shares")
 	withCluster(t, "", wide, 7, func(c *cluster) {
 		c.finish()
 		var busy time.Duration
@@ -330,6 +328,23 @@ func TestTwoPeersWhoAskAgainInTurnLeaveAServerHalfOfItsTime(t *testing.T) {
 		}
 		if took := time.Since(began); busy > took*2/3 {
 			c.t.Errorf("repeats took %v of %v", busy, took)
+		}
+	})
+}
+
+func TestALiarsLongRestHardlyHoldsUpAnotherPeer(t *testing.T) {
+	withCluster(t, "", wide, 7, func(c *cluster) {
+		c.finish()
+		request := &wire.WantProducts{Round: number, First: 1, Count: 1}
+		c.managers[1].HandleRequest(c.t.Context(), 6, request, roundtest.SendFunc(func(wire.Message) { time.Sleep(time.Minute) }))
+		began := time.Now()
+		for range 3 {
+			if c.ask(request) != 1 {
+				c.t.Fatal("the share did not come")
+			}
+		}
+		if took := time.Since(began); took > 2*round.Tick {
+			c.t.Errorf("three repeats took %v", took)
 		}
 	})
 }

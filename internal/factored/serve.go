@@ -2,20 +2,36 @@ package factored
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/task"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// A requester is one peer, as it asks for this server's product shares. What it has had before takes
-// half of the time at most: the server rests for as long as making and sending that took.
+// A requester is one peer, as it asks for this server's product shares.
 type requester struct {
 	turn      task.Semaphore     // one request at a time, so hanging up and asking again starts no second making
 	supersede context.CancelFunc // ends the newest request
 	sent      map[int]int        // by reveal: how many bytes the peer has been sent at least once
 	restUntil time.Time
+}
+
+// rest makes a peer wait after a repeat, so that all the liars' repeats together take half of the time at most.
+// It waits for as long as the repeat took, or longer if it used another's rest. One rest for all would
+// let a liar who reads slowly hold up an honest peer for as long as it liked.
+func (f *Table) rest(peer *requester, began time.Time, took time.Duration, wasSent bool) {
+	if slices.ContainsFunc(f.requesters[:], func(other requester) bool { return other.restUntil.After(began) }) {
+		took *= 2*federation.Faulty - 1
+	}
+	if wasSent {
+		took += round.Tick // or a short share could be had a hundred times a second
+	}
+	if took > 0 {
+		peer.restUntil = f.r.Now().Add(took)
+	}
 }
 
 // Serve is the only way that a product share leaves the server.
@@ -50,7 +66,12 @@ func (f *Table) Serve(ctx context.Context, to int, wanted wire.Message, conn rou
 		if r.Await(request, func() bool { return f.reveals != nil && f.reveals.released && n < len(f.reveals.all) }) != nil {
 			return nil
 		}
-		if err := f.reveals.serve(request, peer, n, offset, conn); err != nil {
+		if rest := peer.restUntil.Sub(r.Now()); rest > 0 && !r.Sleep(request, rest) {
+			return request.Err()
+		}
+		began, wasSent := r.Now(), offset < peer.sent[n]
+		repeated, err := f.reveals.serve(request, peer, n, offset, conn)
+		if f.rest(peer, began, repeated, wasSent); err != nil {
 			return err
 		}
 	}
@@ -58,16 +79,10 @@ func (f *Table) Serve(ctx context.Context, to int, wanted wire.Message, conn rou
 }
 
 // serve sends a peer this server's product share of reveal n, from an offset on.
-func (s *reveals) serve(ctx context.Context, peer *requester, n, offset int, conn wire.Sender) error {
+// It returns the time spent on what had been made or sent before.
+func (s *reveals) serve(ctx context.Context, peer *requester, n, offset int, conn wire.Sender) (time.Duration, error) {
 	r := s.r
-	if rest := peer.restUntil.Sub(r.Now()); rest > 0 && !r.Sleep(ctx, rest) {
-		return ctx.Err()
-	}
 	mine, repeated := s.productShare(s.all[n])
-	if offset < peer.sent[n] {
-		repeated += round.Tick // or a short share could be had a hundred times a second
-	}
-	defer func() { peer.restUntil = r.Now().Add(repeated) }()
 	for offset < len(mine) && ctx.Err() == nil {
 		chunk, began := mine[offset:min(offset+s.kind.Chunk, len(mine))], r.Now()
 		err := r.Send(conn, &wire.Product{Reveal: uint32(n), Offset: uint32(offset), Bytes: chunk})
@@ -77,8 +92,8 @@ func (s *reveals) serve(ctx context.Context, peer *requester, n, offset int, con
 		offset += len(chunk)
 		peer.sent[n] = max(peer.sent[n], offset)
 		if err != nil {
-			return err
+			return repeated, err
 		}
 	}
-	return ctx.Err()
+	return repeated, ctx.Err()
 }

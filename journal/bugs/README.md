@@ -430,7 +430,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1371](bug-1371-slow-link.md) | A very slow link beside two liars stops the bulletin (open) |
 | [1372](bug-1372-stuck-round.md) | False hashes and a lost key leave a round stuck (open) |
 | [1373](bug-1373-lost-roots.md) | Five lost disks abort up to four rounds (open) |
-| [1374](bug-1374-repeated-shares.md) | Two liars who ask for shares in turn keep a server busy (open) |
+| [1374](bug-1374-repeated-shares.md) | Two liars who ask for shares in turn keep a server busy |
 | [1375](bug-1375-unrecovered-post.md) | A round that cannot be read in full is published (open) |
 | [1376](bug-1376-first-key.md) | An era's first two long rounds share their sealing keys (open) |
 | [1390](bug-1390-climbing-back.md) | A client shook hands twice with servers that had hung up on it |
