@@ -63,7 +63,7 @@ func (k *Keeper) Apply(a *archive.Archive) error {
 }
 
 func (k *Keeper) load() error {
-	list, bound, err := loadFor(k.path, k.archive.Federation())
+	list, bound, err := LoadFor(k.path, k.archive.Federation())
 	if err == nil {
 		k.file, k.unbound = list, !bound && len(list) > 0
 	}

@@ -20,8 +20,8 @@ func ownerOf(fed *federation.Federation) []byte {
 	return fmt.Appendf(nil, "# Federation: %x", fed.ID())
 }
 
-// loadFor is [Load] for a list that will erase posts of fed. It reports whether the list names fed.
-func loadFor(path string, fed *federation.Federation) (list List, bound bool, err error) {
+// LoadFor is [Load] for a list that will erase posts of fed. It reports whether the list names fed.
+func LoadFor(path string, fed *federation.Federation) (list List, bound bool, err error) {
 	list, owner, err := load(path)
 	if owner != nil && !bytes.Equal(owner, ownerOf(fed)) {
 		return nil, false, fmt.Errorf("%s lists posts of another federation, and would erase the wrong ones here: "+

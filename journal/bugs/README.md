@@ -442,3 +442,6 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1320](bug-1320-few-contributions.md) | A full round was called too few, and that used up the rule on fallen crowds |
 | [1321](bug-1321-held-up-by-an-era.md) | Members who waited through a change of era counted as held up |
 | [1322](bug-1322-two-stalls.md) | Two short stalls in one round left clients out of it |
+| [1305](bug-1305-foreign-list-unseen.md) | `status` said that all was well beside another federation's list |
+| [1306](bug-1306-record-of-a-damaged-round.md) | A server erased the record of a round that its archive could not read |
+| [1307](bug-1307-stale-init-lock.md) | A stale `init.lock` let `init` replace the settings of a home in use |

@@ -158,7 +158,8 @@ var homeFiles = []string{homedir.KeyFile, newsroomKeyFile, homedir.SettingsFile,
 // so that an interrupted attempt leaves nothing that looks like a home, and can be repeated.
 func createHome(home string, card []byte, writeRest func() error) error {
 	marker, precious := filepath.Join(home, unfinishedFile), homeFiles
-	if _, state, _ := durable.Lstat(marker); state == durable.Present {
+	// A kill can leave the marker in a finished home, which then gets its federation's file.
+	if _, state, _ := durable.Lstat(marker); state == durable.Present && homedir.Missing(filepath.Join(home, homedir.FederationFile)) {
 		precious = homeFiles[:2] // the keys. The rest is from an attempt that was interrupted
 	}
 	if err := checkAbsent(home, precious); err != nil {

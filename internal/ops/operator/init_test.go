@@ -35,3 +35,14 @@ func TestOfTwoInitsAtOnceOnlyOneWrites(t *testing.T) {
 		return nil
 	}))
 }
+
+// The first was killed just after it had written the key, which has since been moved away.
+func TestInitSparesAHomeThatWasUsedBesideAStaleLock(t *testing.T) {
+	home := t.TempDir()
+	for _, name := range []string{unfinishedFile, homedir.SettingsFile, homedir.FederationFile} {
+		must.Get(0, os.WriteFile(filepath.Join(home, name), nil, 0o600))
+	}
+	if createHome(home, nil, writeKey(home)) == nil {
+		t.Error("it has replaced the settings")
+	}
+}

@@ -89,7 +89,7 @@ func Withhold(ctx context.Context, home string, place archive.Place, reason stri
 		return "", err
 	}
 	defer unlock()
-	list, err := withhold.Load(h.listPath())
+	list, err := h.loadList()
 	if err != nil {
 		return "", err
 	}
@@ -198,12 +198,26 @@ func (h archiveHome) erased(place archive.Place, reason string) bool {
 	return notice != nil && notice.Reason == reason
 }
 
-func (h archiveHome) applyList() error {
+func (h archiveHome) federation() (*federation.Federation, error) {
 	file := filepath.Join(h.home, homedir.FederationFile)
 	if mirrors := filepath.Join(h.data, homedir.FederationFile); homedir.Missing(file) && !homedir.Missing(mirrors) {
 		file = mirrors // a newcomer has no other until `federation apply`
 	}
-	fed, err := federation.Load(file)
+	return federation.Load(file)
+}
+
+// loadList refuses the list of another federation, as the server or mirror would.
+func (h archiveHome) loadList() (withhold.List, error) {
+	fed, err := h.federation()
+	if err != nil {
+		return nil, err
+	}
+	list, _, err := withhold.LoadFor(h.listPath(), fed)
+	return list, err
+}
+
+func (h archiveHome) applyList() error {
+	fed, err := h.federation()
 	if err != nil {
 		return err
 	}
@@ -234,7 +248,7 @@ func Restore(home string, place archive.Place) (string, error) {
 		return "", err
 	}
 	defer unlock()
-	list, err := withhold.Load(h.listPath())
+	list, err := h.loadList()
 	if err != nil {
 		return "", err
 	}

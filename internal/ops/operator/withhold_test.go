@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
+	"github.com/lanternwall/lanternwall/internal/withhold"
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
 
@@ -158,5 +159,17 @@ func TestWithholdOnAServerThatIsCatchingUpDoesNotCountTheOthers(t *testing.T) {
 	_, err := Withhold(t.Context(), home, archive.Place{Post: 1}, "why")
 	if err == nil || strings.Contains(err.Error(), "fewer") || !strings.Contains(err.Error(), string(health.CatchingUp)) {
 		t.Errorf("it says: %v", err)
+	}
+}
+
+func TestNoCommandChangesTheListOfAnotherFederation(t *testing.T) {
+	h, place := stoppedMirror(t), archive.Place{Post: 1}
+	must.Get(0, withhold.Save(h.listPath(), withhold.List{place: {Reason: "why"}}))
+	must.Get(0, withhold.Bind(h.listPath(), federationtest.New(federationtest.Options{Name: "another"}).Federation))
+	before := string(must.Get(os.ReadFile(h.listPath())))
+	_, adding := Withhold(t.Context(), h.home, archive.Place{Post: 2}, "why")
+	_, lifting := Restore(h.home, place)
+	if adding == nil || lifting == nil || string(must.Get(os.ReadFile(h.listPath()))) != before {
+		t.Errorf("the list has changed, or they say %v, and %v", adding, lifting)
 	}
 }

@@ -44,6 +44,8 @@ type Dir struct {
 	wasEmpty bool     // there was no data folder at the start
 	warned   sync.Map // the parts of the folder that have had their warning
 	unread   sync.Map // by round, why its record could not be read at the last try
+
+	untakenBelow uint64 // a record of an earlier round may have a text that the archive could not take
 }
 
 // Open locks the data folder, makes sure that it is this server's, and clears it of
@@ -235,7 +237,7 @@ func eraseEras(path string, fed *federation.Federation, era int) error {
 	err = errors.Join(
 		keys.Erase(math.MaxUint64, nil),
 		eraseRoots(path),
-		eraseRounds(path, math.MaxUint64, 0),
+		eraseRounds(path, math.MaxUint64, 0, 0),
 	)
 	if stays := leaveLog(path, fed); stays != nil { // and may yet be set aside
 		return errors.Join(err, stays)

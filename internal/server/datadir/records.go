@@ -65,3 +65,12 @@ func TakeRecords(path string, a *archive.Archive) error {
 		return EraseTexts(path, n)
 	})
 }
+
+// TakeRecords is the function of that name, before the server starts. A record that it could not take outlasts this run.
+func (d *Dir) TakeRecords(a *archive.Archive) error {
+	err := TakeRecords(d.path, a)
+	if err != nil {
+		d.untakenBelow = a.NextRound()
+	}
+	return err
+}

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -47,5 +48,23 @@ func TestRetiringKeepsARecordUntilTheArchiveHasItsTexts(t *testing.T) {
 	}
 	if must.Get(0, EraseAllEras(path, fed)); HasRecords(path) {
 		t.Error("it still speaks of records")
+	}
+}
+
+// Round 0 is damaged in the archive, and an unsigned record cannot mend it. The others send it without its text.
+func TestARecordOutlastsTheDamageToItsRound(t *testing.T) {
+	log, files := recordtest.New(federationtest.New(federationtest.Options{})), tempDir(t).RoundFiles(nil)
+	whole, d := log.Publish("the only copy"), files.dir
+	a := must.Get(archive.Open(d.Path(ArchiveDir), log.Federation.Federation))
+	defer a.Close()
+	must.Get(0, errors.Join(a.Append(whole), a.Append(log.Publish("later")), files.Write(t.Context(), 0, recordFile, whole.Record.Marshal())))
+	rounds := filepath.Join(a.Dir(), "rounds")
+	must.Get(0, os.WriteFile(rounds, bytes.ReplaceAll(must.Get(os.ReadFile(rounds)), []byte("the only copy"), make([]byte, 13)), 0o600))
+	if d.TakeRecords(a) == nil {
+		t.Fatal("the test's damage was mended")
+	}
+	must.Get(0, errors.Join(files.Erase(t.Context(), 2, 2), a.Fill(log.Without(whole, "an order", 1)), files.Erase(t.Context(), 2, 2), d.TakeRecords(a)))
+	if len(a.Wanted()) > 0 || !homedir.Missing(files.path(0, recordFile)) {
+		t.Error("the text is lost, or the record is left")
 	}
 }

@@ -108,17 +108,17 @@ func (f *RoundFiles) Erase(ctx context.Context, floor, next uint64) error {
 	return f.dir.Retry(ctx, func() error {
 		f.erasing.Lock()
 		defer f.erasing.Unlock()
-		return eraseRounds(f.dir.Path(""), floor, next)
+		return eraseRounds(f.dir.Path(""), floor, f.dir.untakenBelow, next)
 	})
 }
 
-// eraseRounds is [RoundFiles.Erase] for the data folder at path.
-func eraseRounds(path string, floor, next uint64) error {
+// eraseRounds is [RoundFiles.Erase] for the data folder at path. It erases only the records from round taken to before next.
+func eraseRounds(path string, floor, taken, next uint64) error {
 	return eachRound(path, func(n uint64) error {
 		if n >= floor {
 			return nil
 		}
-		return eraseRound(path, n, n >= next)
+		return eraseRound(path, n, n < taken || n >= next)
 	})
 }
 

@@ -28,7 +28,7 @@ func TestARoundThatCannotBeLookedAtIsNeitherErasedNorCalledErased(t *testing.T) 
 	if EraseTexts(files.dir.path, 5) == nil {
 		t.Error("its texts were called erased")
 	}
-	err := eraseRounds(files.dir.path, 6, 5)
+	err := eraseRounds(files.dir.path, 6, 0, 5)
 	if _, gone := os.Readlink(files.path(5, "")); err == nil || gone != nil {
 		t.Errorf("erasing gave %v, and the folder %v", err, gone)
 	}
