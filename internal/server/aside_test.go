@@ -97,6 +97,11 @@ func TestAYoungLogThatWasSetAsideIsCompared(t *testing.T) {
 		if err := s.compareWithLogsSetAside(ledger.New(&emptied)); !errors.Is(err, order.ErrForked) {
 			t.Errorf("%s, and two histories: %v", name, err)
 		}
+		kept := datadir.SnapshotAside(s.data.Path(""), 1)
+		must.Get(0, errors.Join(os.Remove(kept), os.Mkdir(kept, 0o700)))
+		if s.compareWithLogsSetAside(founded) == nil {
+			t.Errorf("%s: it goes on, though it cannot read that log's first ledger", name)
+		}
 	}
 }
 

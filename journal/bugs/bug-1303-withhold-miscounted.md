@@ -4,6 +4,6 @@
 
 **Cause.** The command took the server's ledger for the truth, though that of a server that is catching up is old.
 
-**Fix.** It says that this server has not yet learnt that five have the round, and names its state. It still refuses, since the round may be new. That costs nothing.
+**Fix.** It says that this server so far knows of fewer than five that have the round, and names its state. It still refuses, since the round may be new. That costs nothing.
 
 **Test.** `TestWithholdOnAServerThatIsCatchingUpDoesNotCountTheOthers` failed before the fix.

@@ -163,7 +163,7 @@ func (h archiveHome) awaitPublished(ctx context.Context, round uint64) error {
 			return ctx.Err()
 		} else if time.Now().After(deadline) {
 			// Its ledger may be old, so it cannot say how many have the round.
-			return fmt.Errorf("this server, whose state is %q, has not yet learnt that five servers have round %d, and the rest may need it from this one: "+
+			return fmt.Errorf("this server, whose state is %q, so far knows of fewer than five servers that have round %d, and the rest may need it from this one: "+
 				"try again in a minute; if that is too late, stop the server, run this again, and start it", status.State, round)
 		}
 	}

@@ -157,7 +157,7 @@ func TestWithholdOnAServerThatIsCatchingUpDoesNotCountTheOthers(t *testing.T) {
 	listen := homedir.Listen{Clients: ":1", Peers: ":2", Web: ":3", Private: string(port)}
 	must.Get(0, homedir.WriteHome(home, federation.NewServerKey(), homedir.Settings{Listen: listen}))
 	_, err := Withhold(t.Context(), home, archive.Place{Post: 1}, "why")
-	if err == nil || strings.Contains(err.Error(), "fewer") || !strings.Contains(err.Error(), string(health.CatchingUp)) {
+	if err == nil || !strings.Contains(err.Error(), "knows of fewer") || !strings.Contains(err.Error(), string(health.CatchingUp)) {
 		t.Errorf("it says: %v", err)
 	}
 }
