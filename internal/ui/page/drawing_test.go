@@ -164,3 +164,53 @@ func TestAnOwnerWhoStaysSeesThatAPostIsOut(t *testing.T) {
 	p.click("#thanks")
 	p.until(`$("[data-step=published]")`)
 }
+
+// With no server connected, as between visits, every tick has the posts.
+func TestTicksDoNotBringBackAListThatIsPutAway(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	p := newStagedPage(t, "a secret")
+	p.open()
+	p.until(`$("#mine .post")?.textContent == "a secret"`)
+	p.until(`globalThis.ticks = 0, globalThis.timer = idleTimer, ((call) => {
+		callAPI = async (target, body) => {
+			const reply = await call(target, body);
+			if (target.startsWith("tick")) ticks++, reply.posts = globalThis.posts ??= mine.posts;
+			return reply;
+		};
+	})(callAPI), true`)
+	p.until(`ticks >= 2`)
+	if !browsertest.Eval[bool](t, p.tab, `timer == idleTimer`) {
+		t.Error("a tick counts as its owner's touch")
+	}
+	p.until(`putAway(), ticks = 0, true`)
+	p.until(`ticks >= 2`)
+	if browsertest.Eval[bool](t, p.tab, `document.body.textContent.includes("a secret")`) {
+		t.Error("the text is back")
+	}
+	p.click("#thanks")
+	p.until(`$("#mine .post")?.textContent == "a secret"`)
+}
+
+// A new list could move the button before the mouse lets go of it.
+func TestAPressFetchesNoListUntilItEnds(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	p := newStagedPage(t, "a secret")
+	p.open()
+	p.until(`$("#mine .post")?.textContent == "a secret"`)
+	p.until(`globalThis.early = null, globalThis.looks = 0, ((call) => {
+		callAPI = (target, body) => (looks += target == "look", call(target, body));
+		addEventListener("pointerdown", () => {
+			[mine.at, looks] = [new Date(Date.now() - 3 * 60000), 0];
+			dispatchEvent(new PointerEvent("pointermove", { buttons: 1 }));
+		});
+		addEventListener("pointerup", () => (early = looks));
+	})(callAPI), true`)
+	p.click("#mine .cancel")
+	p.until(`early !== null`)
+	if early := browsertest.Eval[int](t, p.tab, "early"); early > 0 {
+		t.Errorf("the page asked for the list %d times under the mouse", early)
+	}
+	p.until(`looks > 0`)
+}

@@ -252,7 +252,9 @@ function putAwayLater() {
   [idleTimer, isIdle] = [setTimeout(putAway, idleLimit), false];
 }
 // An owner who stays gets news too, since the client soon forgets a post that is out.
-function noteOwner() {
+// A press waits for its click, or the new list would move the button from under it.
+function noteOwner(event) {
+  if (event.type === "pointermove" && event.buttons || event.type === "focusin" && !event.target.matches?.(":focus-visible")) return;
   if (isIdle || mine && Date.now() - mine.at > idleLimit) look();
   putAwayLater();
 }
@@ -355,11 +357,12 @@ async function pollState() {
   for (let fetched = -1, filled = 0; ;) {
     const wasLong = Boolean(state?.visit);
     const { posts, ...figures } = await callAPI(`${isSaving() ? "state" : "tick"}?since=${stopped ? 0 : state?.version ?? 0}`);
+    // While no server is connected, every tick has the posts. Only a new version says that their owner is there.
+    if (figures.version !== state?.version || isSaving()) putAwayLater();
     [state, stopped] = [figures, false];
-    if (posts) {
+    if (posts && !isIdle) {
       mine = { ...figures, posts, at: new Date() };
       showPosts();
-      putAwayLater();
     }
     if (!guardsOffered) offerGuards();
     if (Boolean(state.visit) === wasLong) show();
