@@ -253,3 +253,9 @@ Nobody has read this later change. `TestAFailedOverwriteOfAKeyIsReported` limits
 | `TestAnEntrysUnloggedRostersFitWhatAPeerTakes` | An entry now packs at a peer's second request too. The test demands that, and that it does not pack at the third |
 | `TestTrapNothingIsOpenedWithoutThreeContributions`, `TestNothingIsOpenedWithoutAClientAndThreeContributions` | They demanded `too_few` for a crowd that is large enough, which was the bug. They now demand no verdict, and still no share |
 | The simulation's checker | It expects no verdict of such a round, and lets a server log that one error there |
+
+## The change with bug 1346
+
+`TestADamagedRoundIsReplacedByACopyThatCostsNoText` is about a text whose bytes are wrong for good. But it flipped only a bit of a signature, and so demanded [the loss of a sound text](bugs/bug-1346-flip-costs-last-copy.md). It now flips a bit of that text too, and demands the same.
+
+`TestAnOldFederationFileAndALostIndexCostNoRound` passed without its check once those texts were salvaged. It now also demands that no round is forgotten.

@@ -287,7 +287,10 @@ func (a *Archive) Append(r *record.Round) error {
 	if state == durable.Present {
 		filled.Fill(a.Federation(), leftover.Posts)
 	}
-	r, b, err := a.toKeep(&filled)
+	if r = &filled; r.Number == a.next { // Open may have forgotten it
+		r = a.salvage(r, a.roundsEnd, a.roundsEnd+int64(record.MaxSize(len(r.Posts))))
+	}
+	r, b, err := a.toKeep(r)
 	if err != nil {
 		return err
 	}

@@ -112,7 +112,7 @@ func (a *Archive) setOutdated(n uint64) {
 }
 
 // withholdDamaged applies the list to a damaged round. An original copy that is sound mends it. Bytes that
-// are wrong are overwritten. Bytes that are unreadable stay, since they may have the last copy of another text.
+// are wrong are overwritten, but for their remains. Bytes that are unreadable stay, since they may have the last copy of another text.
 func (a *Archive) withholdDamaged(n uint64, unreadable bool) error {
 	a.setOutdated(n)
 	own, ownUnreadable, err := a.locate(n)
@@ -121,10 +121,11 @@ func (a *Archive) withholdDamaged(n uint64, unreadable bool) error {
 	} else if unreadable {
 		return err
 	}
+	isKept := a.keepRemains(n)
 	if !ownUnreadable {
 		err = a.eraseOriginal(n)
 	}
-	if err != nil {
+	if err != nil || isKept {
 		return err
 	}
 	return shred(separatePath(a.dir, n))

@@ -262,6 +262,9 @@ func TestADamagedRoundIsReplacedByACopyThatCostsNoText(t *testing.T) {
 	for name, list := range map[string]Withheld{"a bad sector in the round": {{1, 2}: "why"}, "a bit of the round": nil} {
 		dir := t.TempDir()
 		fill(t, open(t, dir), log.Rounds)
+		if list == nil {
+			flipIn(filepath.Join(dir, "rounds"), "unlawful 1", 0)
+		}
 		a := harms[name](t, dir)
 		check(t, a.Withhold(list))
 		check(t, a.Fill(log.Without(log.Rounds[1], "another reason", 2)))

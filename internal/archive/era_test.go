@@ -31,6 +31,9 @@ func TestAnOldFederationFileAndALostIndexCostNoRound(t *testing.T) {
 			check(t, os.Remove(filepath.Join(dir, "index")))
 
 			if a, err := Open(dir, secrets.Federation); err == nil { // it learns of the era, and fetches what it lacks
+				if a.NextRound() < uint64(len(log.Rounds)) {
+					t.Errorf("it opens with only %d rounds, and would overwrite the rest", a.NextRound())
+				}
 				check(t, a.Learn(log.Federation.Federation))
 				for _, r := range log.Rounds[a.NextRound():] {
 					check(t, a.Append(log.Without(r, "", 1)))

@@ -101,14 +101,20 @@ func (a *Archive) readOriginal(n uint64) ([]byte, error) {
 	return b, asDamage(n, err)
 }
 
-// read returns round n from the disk: from its separate file if it has one.
+// readFramed returns round n unchecked: from its separate file if it has one.
+func (a *Archive) readFramed(n uint64) ([]byte, error) {
+	b, state, err := durable.Read(separatePath(a.dir, n))
+	if state == durable.Absent {
+		return a.readOriginal(n)
+	}
+	return b, asDamage(n, err)
+}
+
+// read returns round n from the disk.
 func (a *Archive) read(n uint64) ([]byte, error) {
 	a.rewriteMu.RLock()
 	defer a.rewriteMu.RUnlock()
-	b, state, err := durable.Read(separatePath(a.dir, n))
-	if err = asDamage(n, err); state == durable.Absent {
-		b, err = a.readOriginal(n)
-	}
+	b, err := a.readFramed(n)
 	b, intact := spool.Salt(n).Cut(b)
 	if err == nil && !intact {
 		err = fmt.Errorf("round %d is %w", n, errCorrupt)

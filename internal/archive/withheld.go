@@ -246,15 +246,18 @@ func (a *Archive) rewrite(n uint64, offered []record.Post) error {
 	return a.eraseIfWithheld(r)
 }
 
-// withOwnTexts returns r with the texts that it lacks and that its original copy still has.
+// withOwnTexts returns r with the texts that it lacks and that its copies on this disk still have.
 func (a *Archive) withOwnTexts(r *record.Round) *record.Round {
-	filled := *r
-	if !r.Complete() {
-		if own, _, _ := a.locate(r.Number); own.round != nil {
-			filled.Fill(a.Federation(), own.round.Posts)
-		}
+	if r.Complete() {
+		return r
 	}
-	return &filled
+	filled := *r
+	own, _, _ := a.locate(r.Number)
+	if own.round != nil {
+		filled.Fill(a.Federation(), own.round.Posts)
+		own.end = own.offset // nothing more is there
+	}
+	return a.salvage(&filled, own.offset, own.end)
 }
 
 // eraseIfWithheld overwrites the original copy of a round that has a separate file, if this operator
@@ -295,6 +298,10 @@ func separatePath(dir string, n uint64) string {
 }
 
 func (a *Archive) writeSeparate(n uint64, b []byte) error {
+	return a.replaceSeparate(n, spool.Salt(n).Frame(nil, b))
+}
+
+func (a *Archive) replaceSeparate(n uint64, framed []byte) error {
 	if err := a.InPlace(); err != nil {
 		return err
 	}
@@ -302,7 +309,7 @@ func (a *Archive) writeSeparate(n uint64, b []byte) error {
 	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return durable.ShredUnshared(path, func() error { return durable.WriteFile(path, spool.Salt(n).Frame(nil, b)) })
+	return durable.ShredUnshared(path, func() error { return durable.WriteFile(path, framed) })
 }
 
 // findGaps looks through the separate files for gaps. It removes those of torn writes. The file of
@@ -340,6 +347,9 @@ func (a *Archive) withholdLeftover(n uint64) error {
 	case durable.Absent, durable.Unknown:
 		return nil
 	case durable.Damaged:
+		if a.keepRemains(n) {
+			return nil
+		}
 		return shred(separatePath(a.dir, n))
 	}
 	old := r.Bytes()

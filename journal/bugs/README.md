@@ -423,6 +423,9 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1343](bug-1343-door-clock-ahead.md) | A clock that jumped ahead and returned gave the door's day a second limit |
 | [1344](bug-1344-endless-moves.md) | A liar that kept announcing new URLs grew a reader's log and memory |
 | [1345](bug-1345-long-search.md) | The desk refused the forms of a long search with status 431 |
+| [1346](bug-1346-flip-costs-last-copy.md) | One flipped bit elsewhere in a round cost the last copy of a text |
+| [1347](bug-1347-list-not-hidden.md) | With no connection, an untouched page showed waiting posts for good |
+| [1348](bug-1348-click-moves-cancel.md) | A click on Cancel was lost when the list moved under it |
 | [1226](bug-1226-visitor-away-after-wrong-clocks.md) | After the servers' clocks were put right, visitors stayed away until the false date |
 | [1248](bug-1248-init-cut-short.md) | `init` could not be repeated after a kill, and two at once spoiled each other |
 | [1285](bug-1285-busy-past-the-deadline.md) | A stall of one second left clients out of a published round |

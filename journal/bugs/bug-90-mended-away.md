@@ -12,7 +12,7 @@ Without an index entry it erases all between the sound entries on either side. N
 
 ## Fix
 
-An unreadable round is replaced only by a copy that has every text which is not withheld here. A round with wrong bytes still takes any co-signed copy.
+An unreadable round is replaced only by a copy that has every text which is not withheld here. A round with wrong bytes still takes any co-signed copy, but [keeps its unharmed texts](bug-1346-flip-costs-last-copy.md).
 If more than 256 index entries around a round are unreadable, nothing is erased. The list of withheld posts is then not in force, and the server keeps trying.
 
 The log no longer advises moving the archive aside when a round cannot be read.
