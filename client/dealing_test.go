@@ -379,6 +379,10 @@ func TestWhatARoundCostsAClient(t *testing.T) {
 		for seed := range c.seeds {
 			sent, received := trafficWithDrops(t, byte(1+seed), c.dropsEvery)
 			up, down = up+sent, down+received
+			const oneDealing = 15 // in bytes a round
+			if sent/costRounds > c.up+oneDealing || (sent+received)/costRounds > c.all {
+				t.Errorf("%s, seed %d: %d bytes up and %d down in all", name, 1+seed, sent, received)
+			}
 		}
 		up, down = up/c.seeds/costRounds, down/c.seeds/costRounds
 		if t.Logf("%s: %d bytes up and %d down", name, up, down); up > c.up || up+down > c.all {

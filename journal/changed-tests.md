@@ -245,6 +245,7 @@ Nobody has read this later change. `TestAFailedOverwriteOfAKeyIsReported` limits
 ## The change with bug 1390
 
 `TestWhatARoundCostsAClient` judged a client that drops out by one seed, whose draws the fix shifted. It now takes [the mean of eight](bugs/bug-1390-climbing-back.md), against the same limits. That leaves 42 bytes of room, where the one seed left 66.
+A model that wrote none of it found that a little stricter on the whole, and looser for that one seed, which sends 1,103 bytes for a limit of 1,100. It asked for a cap on each seed, which is now 1,115.
 
 ## The changes with bugs 894 and 1320
 
