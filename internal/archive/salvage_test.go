@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
 )
@@ -92,4 +93,16 @@ func TestWithholdingKeepsNothingOfAnotherRoundInADamagedRoundsPlace(t *testing.T
 	if _, err := os.Stat(separatePath(dir, 1)); err == nil {
 		t.Error("the file is left")
 	}
+}
+
+func TestWithholdingFromARoundThatDoesNotParseSparesItsOtherTexts(t *testing.T) {
+	knownbug.Mark(t, "damaged-withheld")
+	dir, log := t.TempDir(), postsLog(3)
+	a := open(t, dir)
+	fill(t, a, log.Rounds)
+	flipAt(filepath.Join(dir, "rounds"), must.Get(a.readIndex(0)).end()+spool.HeaderSize)
+	a = open(t, dir)
+	check(t, a.Withhold(Withheld{{1, 2}: "why"}))
+	check(t, a.Fill(log.Without(log.Rounds[1], "another reason", 3)))
+	wantRound(t, open(t, dir), log.Without(log.Rounds[1], "why", 2))
 }

@@ -7,6 +7,8 @@ If the others had withheld a post, that was its last copy.
 
 **Fix.** After such a failure the server keeps the records that it found. Its next start takes their texts, and the warning says to restart it.
 
-**Cost.** Until then the record's texts stay in the clear. `withhold` still erases it.
+A second tester then lost the text with real programs: `withhold` of another post shredded the kept record. It now refuses to while the archive lacks a text that the record has, and says to stop the server. On a stopped server it takes those texts first.
 
-**Test.** `TestARecordOutlastsTheDamageToItsRound` failed before the fix.
+**Cost.** Until then the record's texts stay in the clear.
+
+**Tests.** `TestARecordOutlastsTheDamageToItsRound` and `TestARecordIsSpareOnlyOnceTheArchiveHasItsTexts` failed before the fixes.

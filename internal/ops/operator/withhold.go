@@ -118,7 +118,7 @@ func Withhold(ctx context.Context, home string, place archive.Place, reason stri
 		return "", err
 	}
 	// A server keeps this file for a while after it has published the round. It goes last, since the archive may want its other texts.
-	if err := datadir.EraseTexts(h.data, place.Round); err != nil {
+	if err := datadir.EraseSpareRecord(h.data, place.Round); err != nil {
 		return "", fmt.Errorf("cannot erase the unsigned copy of round %d: %w", place.Round, err)
 	}
 	if err := h.checkNoCopy(ctx); err != nil {

@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -31,10 +32,29 @@ func eachRound(path string, do func(n uint64) error) error {
 	return err
 }
 
+// isWanted reports whether an archive lacks a post's text, and does not withhold it.
+func isWanted(p record.Post) bool { return p.Withheld != nil && p.Withheld.Reason == "" }
+
+// EraseSpareRecord is [EraseTexts] for a record of an archived round, unless it has a text that the archive wants.
+func EraseSpareRecord(path string, round uint64) error {
+	own, state, _ := durable.ReadChecked(filepath.Join(path, roundDir(round), recordFile), record.ParseRecord)
+	if state == durable.Present {
+		archived, _, err := archive.Peek(filepath.Join(path, ArchiveDir), round)
+		if err != nil {
+			return err
+		}
+		for i, post := range own.Posts[:min(len(own.Posts), len(archived.Posts))] {
+			if post.Withheld == nil && isWanted(archived.Posts[i]) {
+				return fmt.Errorf("it may have the last copy of post %d: stop the server, and run this again", i+1)
+			}
+		}
+	}
+	return EraseTexts(path, round)
+}
+
 // eraseArchivedRecords erases the folder of each round of which the archive wants nothing, and then the folder of all rounds if it has none.
 func eraseArchivedRecords(path string) error {
 	kept := false
-	isWanted := func(p record.Post) bool { return p.Withheld != nil && p.Withheld.Reason == "" }
 	err := eachRound(path, func(n uint64) error {
 		if r, _, lacked := archive.Peek(filepath.Join(path, ArchiveDir), n); lacked != nil || slices.ContainsFunc(r.Posts, isWanted) {
 			kept = true

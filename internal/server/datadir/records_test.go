@@ -68,3 +68,18 @@ func TestARecordOutlastsTheDamageToItsRound(t *testing.T) {
 		t.Error("the text is lost, or the record is left")
 	}
 }
+
+func TestARecordIsSpareOnlyOnceTheArchiveHasItsTexts(t *testing.T) {
+	log, files := recordtest.New(federationtest.New(federationtest.Options{})), tempDir(t).RoundFiles(nil)
+	whole, path, saved := log.Publish("unlawful", "the only copy"), files.dir.path, files.path(0, recordFile)
+	a := must.Get(archive.Open(files.dir.Path(ArchiveDir), log.Federation.Federation))
+	defer a.Close()
+	must.Get(0, errors.Join(a.Append(log.Without(whole, "an order", 1, 2)), files.Write(t.Context(), 0, recordFile, whole.Record.Marshal())))
+	must.Get(0, a.Withhold(archive.Withheld{{Round: 0, Post: 1}: "ours"}))
+	if EraseSpareRecord(path, 0) == nil || homedir.Missing(saved) {
+		t.Fatal("it erases the last copy of a text that is not withheld here")
+	}
+	if must.Get(0, errors.Join(a.Fill(whole), EraseSpareRecord(path, 0))); !homedir.Missing(saved) {
+		t.Error("the record is left")
+	}
+}
