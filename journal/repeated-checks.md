@@ -437,3 +437,34 @@ The workload *steady* has 2,000 clients, 1,000 posts a round, a period of 8 s, a
 | a client's memory, KB | 212 to 230 | 261 to 266 | 404 to 447 | 450 to 515 |
 
 All processes together used 4% more CPU. We did not look for the cause of that, or of the clients' memory. No bypass or rescue ran, so their costs under attack are still only calculated.
+
+## At aa0f3d82
+
+A model that wrote none of the code played about 25 runs with new seeds. Up to ten federations shared seven cores, at a load of 200 to 390. No saved post was lost or doubled, no round forked, and no answer was stale.
+Of 133 promises, 106 had a case, some only in part. Two more such models tried 33, by hand, on the clients and the operators' tools. P40 and P48, on anonymity, cannot be checked from a record of requests. P69 needs full size. P53 and P64 had no case.
+
+| run | period | broke | what is known |
+| --- | --- | --- | --- |
+| two short stalls | 30 s | P27 | [Bug 1322](bugs/bug-1322-two-stalls.md) |
+| *vigil* | 24 s | P26 | A round lacked 133 of 1,520, beside a liar and a dead server. The clients' timers ran 4 s late just before the deadline |
+| *deluge* | 20 s | P24, P97 | Two widened rounds aborted beside two faults, since the log was slow. The cores were full |
+| *changeover* | 8 s | P24, P26, P28, P70 | After five servers were killed at a change of seat, one round aborted and the next lacked 7. It held at 16 and 20 s |
+| *within* | 12 s | P24 | One round stalled beside two cut servers. That fault did no harm at 20 s |
+| *overdraft* | 10 s | P27 | One client missed the round of a power cut, beside a liar |
+| *flooders* | 10 s | P24, P70 | On one shared core, 97 spammers missed a round. It held on two |
+| *away* | 5 s | P23 | One round was 1 s late. P17 held |
+| by hand | | P75, P91, P102, P124 | Bugs [1300](bugs/bug-1300-seated-410.md), [1346](bugs/bug-1346-flip-costs-last-copy.md) and [1348](bugs/bug-1348-click-moves-cancel.md) |
+
+Only the first and the last row were repeated. For the others, want of CPU or a short period is likely, and was not shown.
+The real programs upgraded whole from 6a51bb91, from 77fa7de7, and from b1f8cdc by way of cd2b45a and 77fa7de7.
+
+These leads are left.
+
+- Seen twice: after 12 s, upgraded servers said only that an old one could not be reached, and not that it ran another version.
+- Seen once: in rounds of 65 s, the first round after wrong clocks were put right also aborted.
+- Seen once: on a stopped mirror that had lost its list, `withhold --undo` said that a withheld post was not withheld.
+- Seen once: a damaged `recent0` emptied a reading client's list of posts, with no message.
+- Seen once: after a kill just after "Published", the post's text came back on the page. It was not published twice.
+- Seen in 2 tries of 87: `withhold` on a desk under heavy searching failed, and said that its index was too busy.
+- Seen: about 24 of 6,000 altered copies of a round passed `Round.Verify`, each with its record unchanged. Nobody traced which bytes those were.
+- From reading: `join --proxy` that fails before it has made a folder does not remember the proxy.
