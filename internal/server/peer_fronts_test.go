@@ -124,3 +124,17 @@ func TestAFrontFollowsItsFileToItsServersNewAddress(t *testing.T) {
 	g.start(1)
 	g.waitUntil("it has linked at the new address", func() bool { return strings.Contains(g.logs[1].String(), "msg=linked front=east server="+peers) })
 }
+
+func TestAFrontThatHasNeverLinkedFollowsItsFileToo(t *testing.T) {
+	slowtest.Mark(t)
+	g, file := createCluster(t, federation.DefaultTables), filepath.Join(t.TempDir(), "east.front")
+	must.Get(0, operator.AddFront(g.Home(1), "east", file, operator.FrontOptions{Clients: g.fed.Server(2).ClientAddress, Web: homedir.NoWeb}))
+	g.start(1)
+	g.waitUntil("server 1 runs", func() bool { return g.status(1).Server == 1 })
+	front := must.Get(remote.Load(file))
+	front.Server, front.Logger = g.fed.Server(3).PeerAddress, slog.New(slog.NewTextHandler(&g.logs[1], nil)) // as its file had it at the start
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { remote.Run(t.Context(), front) })
+	g.waitUntil("it has linked", func() bool { return strings.Contains(g.logs[1].String(), "msg=linked") })
+}

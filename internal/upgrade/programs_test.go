@@ -456,6 +456,13 @@ func TestAStrandedUpgradeIsRescued(t *testing.T) {
 		t.Errorf("without the era's last round it said %s", output)
 	}
 	must.Get(0, os.WriteFile(index, whole, 0o600))
+	logged := filepath.Join(r.Home(signer), "data", "log")
+	must.Get(0, errors.Join(os.RemoveAll(logged), os.Mkdir(logged, 0o700),
+		os.WriteFile(filepath.Join(logged, "0000000000000000.log"), must.Get(os.ReadFile("testdata/segment.bin")), 0o600)))
+	if output, err := sign(signer, fingerprint); err != nil {
+		t.Errorf("once the old program had begun another log, it said %s", output)
+	}
+	must.Get(0, os.RemoveAll(logged))
 	if output, err := sign(signer, append([]string{fingerprint}, four...)...); err != nil {
 		t.Fatal(output)
 	}

@@ -13,7 +13,10 @@ No fence avoids this. Whatever lets the old program write `era.toml` lets it go 
 
 **The rescue.** We first thought that none was safe, since `bequest-1` does not say which change carried, and another succession would be a fork.
 But the old program logs the new era's fingerprint, once it has five signatures. That is the hash of all that is signed. `vote upgrade --stranded` rebuilds the upgrade's succession from the home alone, and signs only if it has that hash.
-So it repeats a signature that five had given. With four more it writes `federation.toml`, and the home is as after any upgrade.
+So it repeats a signature that five had given. With four more it writes `federation.toml`.
+
+A model that tested this on the real programs found two gaps. A server that starts before it has the file loses its permit, and waits for the word. The command and the changelog now say so: writing a permit would be a new way to sign.
+And the command refused a home in which the old program had run again, and made an empty log. That check guarded nothing, and is gone.
 
 A model that did not write the design reviewed it first. If another change had carried, a liar could hand out the upgrade's fingerprint, and three honest operators who took it would help to sign a second succession.
 So the command never prints that fingerprint, and says to take it from one's own log. The home has no other trace of the change. There is no rescue if those lines are lost, or if the change was not the upgrade's.

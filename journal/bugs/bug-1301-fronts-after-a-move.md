@@ -4,8 +4,8 @@
 
 **Cause.** A front's file names its server's port for peers, and a front read that file again only when the server refused it. `federation move` said nothing of fronts.
 
-**Fix.** A front whose server is away reads its file before each try. `federation move` prints the line to change. It cannot change the files, which are on other machines.
+**Fix.** A front reads its file before each try, except in a change of era. Our first fix did so only if it had linked before, which a tester of that fix found. `federation move` prints the line to change. It cannot change the files, which are on other machines.
 
 **Cost.** One small read a second, while the server is away.
 
-**Tests.** `TestAFrontFollowsItsFileToItsServersNewAddress` and `TestAMoveSaysWhatItsFrontsNeed`. Both failed before the fix.
+**Tests.** `TestAFrontFollowsItsFileToItsServersNewAddress`, `TestAFrontThatHasNeverLinkedFollowsItsFileToo` and `TestAMoveSaysWhatItsFrontsNeed`. Each failed before the fix.

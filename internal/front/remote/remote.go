@@ -92,7 +92,7 @@ func Run(ctx context.Context, c Config) error {
 					"that the server runs, that this is its port for peers, that its firewall lets this machine in, and that no other process runs this front")
 			})
 		}
-		if wait.Sleep(ctx, pause) && wasAway { // it may have moved, or have given this front a new key
+		if wait.Sleep(ctx, pause) && !changing { // its server may have moved, or have given this front a new key
 			if f, err := homedir.LoadFront(c.File); err == nil {
 				c.Front, ports.config.Front = f, f
 			}

@@ -26,9 +26,6 @@ func SignUpgradeAgain(home, fingerprint string, others []string) (string, error)
 		return "", err
 	}
 	data := c.Path(homedir.DataDir)
-	if err := upgrade.CheckDone(data); err != nil {
-		return "", err
-	}
 	unlock, err := durable.Lock(data)
 	if err != nil {
 		return "", fmt.Errorf("cannot lock %s (%w): stop the server, and run this as its user", data, err)
@@ -71,7 +68,8 @@ func SignUpgradeAgain(home, fingerprint string, others []string) (string, error)
 	if err != nil {
 		return "", fmt.Errorf("the succession is not saved, since %w: ask more operators for their signatures", err)
 	}
-	return "The succession is saved. Start all the servers: the others learn it from this one.", Save(c.Path(homedir.FederationFile), next)
+	return "The succession is saved. Start all the servers with this program: the others learn it from this one. " +
+		"They have lost their logs, so their operators must then give their word, as `lanternwall status` says.", Save(c.Path(homedir.FederationFile), next)
 }
 
 // lostSuccession returns the unsigned succession of an upgrade, if the next era could begin from this data folder alone.
