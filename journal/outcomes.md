@@ -1,13 +1,13 @@
 # What became of each bug
 
-**Of 249 bugs that were open at 77fa7de7 or found since, 198 are mended.** The rest are named below. [The known issues](../docs/known-issues.md) say what each means for a user.
+**Of 250 bugs that were open at 77fa7de7 or found since, 198 are mended.** The rest are named below. [The known issues](../docs/known-issues.md) say what each means for a user.
 
 | | mended | tried and failed | shown to have no fix | not reached | all |
 | --- | ---: | ---: | ---: | ---: | ---: |
 | known at 77fa7de7 | 20 | 9 | 9 | 11 | 49 |
 | found in 77fa7de7 by its testers | 51 | 1 | 0 | 0 | 52 |
-| found since | 127 | 10 | 3 | 8 | 148 |
-| **all** | 198 | 20 | 12 | 19 | 249 |
+| found since | 127 | 10 | 3 | 9 | 149 |
+| **all** | 198 | 20 | 12 | 20 | 250 |
 
 The last group is counted by [files](bugs/README.md), and by the named cases that a fix left. A file can hold several small bugs, and some are bugs of tests, or of an earlier fix.
 "Mended" means the case that showed the bug. Some files end with a narrower case that is left.
@@ -83,6 +83,7 @@ No fix was built for these after 77fa7de7.
 | [`copy-found-again`](bugs/bug-1050-copy-found-again.md) | since | What that fix left |
 | [`retired-front`](bugs/bug-1304-retired-front.md) | since | Its fix changes the protocol |
 | [`damaged-withheld`](bugs/bug-1346-flip-costs-last-copy.md) | since | What that fix left |
+| [`forgotten-round-cut`](bugs/bug-1377-forgotten-round-cut.md) | since | Found last, in the fix of bug 1346 |
 
 ## Mended
 

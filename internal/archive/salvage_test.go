@@ -106,3 +106,23 @@ func TestWithholdingFromARoundThatDoesNotParseSparesItsOtherTexts(t *testing.T) 
 	check(t, a.Fill(log.Without(log.Rounds[1], "another reason", 3)))
 	wantRound(t, open(t, dir), log.Without(log.Rounds[1], "why", 2))
 }
+
+// A start forgets round 2, which is the newest and is damaged. It then applies a list that names only round 1.
+func TestWithholdingFromAnEarlierRoundSparesAForgottenRoundsTexts(t *testing.T) {
+	for name, list := range map[string]Withheld{"nothing": nil, "a post": {{1, 2}: "why"}} {
+		t.Run(name, func(t *testing.T) {
+			if list != nil {
+				knownbug.Mark(t, "forgotten-round-cut")
+			}
+			dir, log := t.TempDir(), postsLog(3)
+			a := open(t, dir)
+			fill(t, a, log.Rounds)
+			check(t, a.Withhold(list))
+			flipIn(filepath.Join(dir, "rounds"), "unlawful 2", 0)
+			a = open(t, dir)
+			check(t, a.Withhold(list))
+			check(t, a.Append(log.Without(log.Rounds[2], "why", 3)))
+			wantRound(t, a, log.Rounds[2])
+		})
+	}
+}
