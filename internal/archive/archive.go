@@ -75,6 +75,7 @@ type Archive struct {
 	roundsEnd int64      // of the newest round in rounds; guarded by appendMu
 	eras      int        // how many rounds may span, or 0 if that is not known; guarded by appendMu
 	withheld  Withheld   // guarded by appendMu
+	forgotten bool       // what follows roundsEnd is the next round, which Open found damaged; guarded by appendMu
 
 	rewriteMu sync.RWMutex  // keeps readers from the disk while a round's file is replaced
 	revision  atomic.Uint64 // see Revision
@@ -113,7 +114,7 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 		a.Close()
 		return nil, fmt.Errorf("the archive in %s cannot be used: %w", dir, err)
 	}
-	a.check.Of = a.next
+	a.check.Of, a.forgotten = a.next, a.Dropped() > 0
 	return a, nil
 }
 
@@ -317,6 +318,7 @@ func (a *Archive) Append(r *record.Round) error {
 		return err
 	}
 
+	a.forgotten = false
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.next, a.newest, a.recent[r.Number%cachedRounds] = r.Number+1, r, b

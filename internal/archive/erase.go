@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/record"
@@ -23,7 +25,17 @@ func (a *Archive) eraseOriginal(n uint64) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(a.zero(own.offset, own.end), a.rounds.Truncate(a.roundsEnd), durable.Sync(a.rounds), a.InPlace())
+	return cmp.Or(a.zero(own.offset, own.end), a.dropTail(), durable.Sync(a.rounds), a.InPlace())
+}
+
+// dropTail cuts "rounds" off after its newest round. It spares a forgotten round that may have a text's last copy,
+// unless the list may name a post in what follows.
+func (a *Archive) dropTail() error {
+	isListed := func(p Place) bool { return p.Round >= a.next }
+	if a.forgotten && !slices.ContainsFunc(slices.Collect(maps.Keys(a.withheld)), isListed) {
+		return nil
+	}
+	return a.rounds.Truncate(a.roundsEnd)
 }
 
 // ErrShared is returned by [Archive.Withhold] if its list is in force, but for the overwriting.

@@ -82,6 +82,24 @@ func TestWithholdingFromADamagedRoundSparesItsOtherTexts(t *testing.T) {
 	}
 }
 
+func TestWithholdingFromAnEarlierRoundSparesAForgottenOne(t *testing.T) {
+	for _, alsoLater := range []bool{false, true} {
+		dir, log := t.TempDir(), postsLog(3)
+		fill(t, open(t, dir), log.Rounds)
+		flipIn(filepath.Join(dir, "rounds"), "unlawful 2", 40)
+		a, list := open(t, dir), Withheld{{1, 2}: "why"}
+		if alsoLater {
+			list[Place{2, 2}] = "why"
+		}
+		if check(t, a.Withhold(list)); onDisk(dir, "unlawful 1") || onDisk(dir, "unlawful 2") == alsoLater {
+			t.Fatalf("with %v, a withheld text is left, or another is lost", list)
+		} else if !alsoLater {
+			check(t, a.Append(log.Without(log.Rounds[2], "another reason", 3)))
+			wantRound(t, open(t, dir), log.Rounds[2])
+		}
+	}
+}
+
 // Such bytes say nothing of where the withheld post is.
 func TestWithholdingKeepsNothingOfAnotherRoundInADamagedRoundsPlace(t *testing.T) {
 	dir, log := t.TempDir(), postsLog(4)
@@ -111,9 +129,6 @@ func TestWithholdingFromARoundThatDoesNotParseSparesItsOtherTexts(t *testing.T) 
 func TestWithholdingFromAnEarlierRoundSparesAForgottenRoundsTexts(t *testing.T) {
 	for name, list := range map[string]Withheld{"nothing": nil, "a post": {{1, 2}: "why"}} {
 		t.Run(name, func(t *testing.T) {
-			if list != nil {
-				knownbug.Mark(t, "forgotten-round-cut")
-			}
 			dir, log := t.TempDir(), postsLog(3)
 			a := open(t, dir)
 			fill(t, a, log.Rounds)

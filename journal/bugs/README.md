@@ -436,7 +436,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test.
 | [1374](bug-1374-repeated-shares.md) | Two liars who ask for shares in turn keep a server busy |
 | [1375](bug-1375-unrecovered-post.md) | A round that cannot be read in full is published (open) |
 | [1376](bug-1376-first-key.md) | An era's first two long rounds share their sealing keys (open) |
-| [1377](bug-1377-forgotten-round-cut.md) | Withholding cuts off a damaged newest round (open) |
+| [1377](bug-1377-forgotten-round-cut.md) | Withholding cut off a damaged newest round |
 | [1390](bug-1390-climbing-back.md) | A client shook hands twice with servers that had hung up on it |
 | [1300](bug-1300-seated-410.md) | A server with a seat answered 410 Gone |
 | [1301](bug-1301-fronts-after-a-move.md) | Fronts kept dialling a moved server's old address |

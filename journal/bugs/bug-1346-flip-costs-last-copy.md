@@ -10,7 +10,10 @@ It mended the round from a peer's copy, and from then on nobody served the text.
 The list of withheld posts also erased a damaged round whole, at each start, before any peer was asked. If that round still parses, only the withheld posts now go.
 The rest stays in the separate file under a wrong checksum, so it is never served, and older programs take it for damage too.
 
+A second tester found [a gap in that](bug-1377-forgotten-round-cut.md).
+
 **What is left.** A damaged round with a post that is withheld here is still erased whole if it does not parse, or if the disk is full. Nothing then says which bytes are that post's, and the erasure comes first. That is `damaged-withheld`, and `TestWithholdingFromARoundThatDoesNotParseSparesItsOtherTexts` is marked.
+From reading, so it is with a damaged newest round that the list names. If several of the newest are damaged, the first that comes back without a text cuts off the rest.
 
 **Cost.** Up to one hash for each damaged byte, only when a text is lacking. `record.Record` has the new method `Salvage`.
 
