@@ -75,3 +75,18 @@ The first of them also shows that [the long silence](bug-105-short-silence.md) a
 `floods` has a period of 5 s. It passed once with the guard, and then failed at 6e76811f. As the flood began, three blocks took over 7 s, mostly in the round before.
 One honest server did not vouch, and beside two liars the round aborted. The measure now looks back one period at most, which changes nothing from 10 s up.
 So at a real period the same flood can still abort a round, if it leaves the servers that short of CPU. The guard stays there, because a thin round is worse.
+
+## A later attempt, which was not kept
+
+A swamped server now [repeats the first steps of the close](bug-894-thin-after-restart.md). So we tried to relax the guard: beside a slow log it repeats first, and declines only if callers still queue after that.
+The workload was `starved` cut down to one squeeze, at 0.55 times the CPU for ten periods. Each played once, on seven shared cores, and the two runs overlapped for a minute.
+
+| rounds from the squeeze's start to period 13 | aborted | published, none of them thin |
+| --- | --- | --- |
+| as it is | 4 | 4, of which one at the start |
+| with the attempt | 3 | 4, likewise |
+
+That is no gain that one run can show, and it weakens a guard against thin rounds. The first rounds still abort. `short-of-cpu` stays open.
+
+The run as it is failed its checker for two posts in rounds after the last that its readers saw. We infer that this is because we cut the drain from ten periods to three.
+Two earlier runs, on three cores each, showed nothing about the attempt: their clients' process stood still for up to 37 s, and the crowd fell before any squeeze.
