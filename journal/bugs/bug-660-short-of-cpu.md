@@ -88,5 +88,5 @@ The workload was `starved` cut down to one squeeze, at 0.55 times the CPU for te
 
 That is no gain that one run can show, and it weakens a guard against thin rounds. The first rounds still abort. `short-of-cpu` stays open.
 
-The run as it is failed its checker for two posts in rounds after the last that its readers saw. We infer that this is because we cut the drain from ten periods to three.
+Each run failed its checker for two posts in rounds after the last that its readers saw. We infer that this is because we cut the drain from ten periods to three.
 Two earlier runs, on three cores each, showed nothing about the attempt: their clients' process stood still for up to 37 s, and the crowd fell before any squeeze.
